@@ -27,7 +27,7 @@ The first plan took a server that had been killed 0.1 s earlier for a survivor, 
 
 A restarting server looks like a lost one. Requiring a name for every absent server would repeat what the operator has just told the rebuild. So only a server that was heard
 within the repair grace period must be named. That missed a server that is slow to boot after a power loss of the site, which no running process has heard.
-It must now be named if a volume would keep no replica. Otherwise it cannot be told from the two dead servers for which the command exists.
+Requiring its name only if a volume would keep no replica still gave up the others. Now every disk must be named, also a drained or fenced one, until the node has observed its absence for the whole period.
 
 ## Salvage
 
@@ -35,7 +35,8 @@ A second reader of the disk formats would have to repeat the replay of journals,
 storage's own recovery with its writes in memory. The cost is memory for each index that must be rebuilt.
 
 In 45 runs on the stored disks of three releases, each with five files removed, truncated or overwritten, it exported 2,693 of 3,270 files and no wrong content. Five runs stopped
-for lack of `--cluster-id`. Nine omitted files and still exited with 0.
+for lack of `--cluster-id`. Nine omitted files and still exited with 0: the recovery discards an index that is ahead of its log, which was the only evidence.
+The indexes are now read before the recovery, and a replica without an intact index or catalog counts as incomplete. That includes one whose server crashed before its first checkpoint, as in all three stored clusters.
 
 ## Costs
 

@@ -39,7 +39,9 @@ learns of the record only through its feed.
 - **"A waiver needs no knowledge of imports."** Before the cutover, the map would keep naming lost files, the next pass would skip them, and the guide would then remove their last copies from SeaweedFS.
   The waiver now discards such a map. This was found by reading.
 - **"`missed_imports` can be deleted."** A catalog of 0.3.0 may hold the only copy of a delete there. Nothing writes the field now, and a server settles what it finds. Tombstones are not translated any more:
-  in a real upgrade from such a state, 5 of 5 recorded deletes were repeated, and 5 of 5 deletes after the cutover needed either another rebuild or their repetition before the waiver.
+  in a real upgrade from such a state, 5 of 5 recorded deletes were repeated, and 5 of 5 deletes after the cutover needed either another rebuild or their repetition before the waiver. So the waiver now asks every server, and refuses until that rebuild.
+- **"No disk with a drop that lacks its secret registers any more."** One that 0.3.0 had admitted does, and its files were served. The 503 is back, and the finalize refuses while it lasts, since only the memory of the other replicas has it.
+- **"A cutover is never undone."** A volume whose map was lost then stayed at 503. The waiver now undoes it. The declaration must not: a returned disk may still have the map.
 
 ## Size
 

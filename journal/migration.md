@@ -42,6 +42,8 @@ Hard disks will be limited by their seeks: two header reads for each copy. In vo
 
 ## Cost
 
-- Clusters of 0.1.0 and 0.2.0 have one outage, or pass through 0.3.0. That release marks old files from their held bits alone, and this one cannot tell those marks from its own.
+- Clusters of 0.1.0 and 0.2.0 have one outage, or pass through 0.3.0.
+- That release marks old files from their held bits alone, and no mark tells its origin. So all marks are compared until a flag for the replica records a whole pass. Treating them as absent would refuse a file with two holders while one restarts;
+  verifying them on silence would let a repair spread a wrong copy. So a marked copy is served on silence, but stays unverified. A server of 0.3.0 vouches for its own copy, so no marked copy is replaced before the finalize.
 - Earlier backups of the volume disks become useless, except for `smalti salvage`.
 - Until its comparison, an old file needs two holders. That includes an upload to an old volume whose mark a power loss took.

@@ -225,7 +225,7 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 	require.Equal(t, 3, countAdmitted(c.volumes[2], expired), "as without a token")
 	require.Equal(t, 3, countAdmitted(c.volumes[2], ""), "Get, and Put and AnnounceUpload, which check an upload token")
 	require.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
-	require.Equal(t, 7, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion and FindDeletedContent")
+	require.Equal(t, 8, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {

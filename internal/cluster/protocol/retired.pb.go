@@ -199,6 +199,114 @@ func (x *DisplacedCopyOffer) GetIsCommitted() bool {
 	return false
 }
 
+type ListRemainingContentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 selects all disks of the server.
+	Disk          uint64 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRemainingContentRequest) Reset() {
+	*x = ListRemainingContentRequest{}
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRemainingContentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRemainingContentRequest) ProtoMessage() {}
+
+func (x *ListRemainingContentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRemainingContentRequest.ProtoReflect.Descriptor instead.
+func (*ListRemainingContentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListRemainingContentRequest) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+// RemainingContent describes the replicas, displaced copies and disks that have or may have files. Both lists are truncated.
+type RemainingContent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server erases these by itself once other replicas have their files.
+	Pending      []string `protobuf:"bytes,1,rep,name=pending,proto3" json:"pending,omitempty"`
+	PendingCount uint32   `protobuf:"varint,2,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// These need an operator.
+	Kept          []string `protobuf:"bytes,3,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemainingContent) Reset() {
+	*x = RemainingContent{}
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemainingContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemainingContent) ProtoMessage() {}
+
+func (x *RemainingContent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemainingContent.ProtoReflect.Descriptor instead.
+func (*RemainingContent) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RemainingContent) GetPending() []string {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *RemainingContent) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *RemainingContent) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_retired_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_retired_proto_rawDesc = "" +
@@ -214,7 +322,13 @@ const file_internal_cluster_protocol_retired_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
-	"\fis_committed\x18\x05 \x01(\bR\visCommittedB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\fis_committed\x18\x05 \x01(\bR\visCommitted\"1\n" +
+	"\x1bListRemainingContentRequest\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x06R\x04disk\"e\n" +
+	"\x10RemainingContent\x12\x18\n" +
+	"\apending\x18\x01 \x03(\tR\apending\x12#\n" +
+	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x12\x12\n" +
+	"\x04kept\x18\x03 \x03(\tR\x04keptB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_retired_proto_rawDescOnce sync.Once
@@ -228,11 +342,13 @@ func file_internal_cluster_protocol_retired_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_retired_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_retired_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_protocol_retired_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_protocol_retired_proto_goTypes = []any{
-	(*VolumeReplica)(nil),      // 0: smalti.protocol.VolumeReplica
-	(*VolumeReplicas)(nil),     // 1: smalti.protocol.VolumeReplicas
-	(*DisplacedCopyOffer)(nil), // 2: smalti.protocol.DisplacedCopyOffer
+	(*VolumeReplica)(nil),               // 0: smalti.protocol.VolumeReplica
+	(*VolumeReplicas)(nil),              // 1: smalti.protocol.VolumeReplicas
+	(*DisplacedCopyOffer)(nil),          // 2: smalti.protocol.DisplacedCopyOffer
+	(*ListRemainingContentRequest)(nil), // 3: smalti.protocol.ListRemainingContentRequest
+	(*RemainingContent)(nil),            // 4: smalti.protocol.RemainingContent
 }
 var file_internal_cluster_protocol_retired_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.VolumeReplicas.replicas:type_name -> smalti.protocol.VolumeReplica
@@ -254,7 +370,7 @@ func file_internal_cluster_protocol_retired_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_retired_proto_rawDesc), len(file_internal_cluster_protocol_retired_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

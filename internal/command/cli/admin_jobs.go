@@ -34,6 +34,10 @@ type progress struct {
 
 // followPlan prints a plan and, unless the flags say otherwise, waits until it is carried out.
 func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *protocol.Plan, getProgress func() (progress, error)) error {
+	return s.printPlanAndWait(flags, plan, func() error { return waitForCompletion(ctx, getProgress) })
+}
+
+func (s *adminSession) printPlanAndWait(flags jobFlags, plan *protocol.Plan, wait func() error) error {
 	err := s.printResult(plan, func() error {
 		t := newTable()
 		if len(plan.Moves) > 0 {
@@ -55,7 +59,7 @@ func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *pro
 	if err != nil || !flags.isWaiting() {
 		return err
 	}
-	if err := waitForCompletion(ctx, getProgress); err != nil {
+	if err := wait(); err != nil {
 		return err
 	}
 	return s.printCompletion()
@@ -213,14 +217,24 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 	if err != nil {
 		return err
 	}
+	return s.printPlanAndWait(c.jobFlags, plan, func() error { return c.waitUntilEmpty(ctx, s) })
+}
+
+func (c *drainCommand) waitUntilEmpty(ctx context.Context, s *adminSession) error {
+	var status *protocol.ClusterStatus
 	followed := make(map[uint32]bool)
-	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
-		status, err := s.getCurrentStatus(ctx)
-		if err != nil {
+	err := waitForCompletion(ctx, func() (_ progress, err error) {
+		if status, err = s.getCurrentStatus(ctx); err != nil {
 			return progress{}, err
 		}
 		return c.getProgress(status, followed)
 	})
+	for _, server := range status.GetServers() {
+		if err == nil && followed[server.Id] && server.ReplacedBy == 0 {
+			err = s.waitUntilErased(ctx, server.Location.GetAddress(), c.Disk)
+		}
+	}
+	return err
 }
 
 // getProgress adds the draining servers that the command names to followed, and sums up those. Several

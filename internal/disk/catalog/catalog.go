@@ -282,6 +282,6 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
-		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests),
+		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests), ComparedReplica: e.ComparedReplica,
 	}
 }

@@ -43,8 +43,10 @@ type Entry struct {
 	MissedImports []*protocol.ImportState `protobuf:"bytes,7,rep,name=missed_imports,json=missedImports,proto3" json:"missed_imports,omitempty"`
 	// By key, the committed digests of files of which some replica had other content. They are stored from cluster version 3 on.
 	PinnedDigests map[uint32][]byte `protobuf:"bytes,8,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a volume from before cluster version 3: a replica on this disk of which every marked copy was compared with another, or 0. From cluster version 4 on.
+	ComparedReplica uint32 `protobuf:"varint,9,opt,name=compared_replica,json=comparedReplica,proto3" json:"compared_replica,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -131,6 +133,13 @@ func (x *Entry) GetPinnedDigests() map[uint32][]byte {
 		return x.PinnedDigests
 	}
 	return nil
+}
+
+func (x *Entry) GetComparedReplica() uint32 {
+	if x != nil {
+		return x.ComparedReplica
+	}
+	return 0
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -297,7 +306,7 @@ var File_internal_disk_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xc8\x03\n" +
+	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf3\x03\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -307,7 +316,8 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\vkeeps_marks\x18\x06 \x01(\bR\n" +
 	"keepsMarks\x12C\n" +
 	"\x0emissed_imports\x18\a \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\x12O\n" +
-	"\x0epinned_digests\x18\b \x03(\v2(.smalti.catalog.Entry.PinnedDigestsEntryR\rpinnedDigests\x1a@\n" +
+	"\x0epinned_digests\x18\b \x03(\v2(.smalti.catalog.Entry.PinnedDigestsEntryR\rpinnedDigests\x12)\n" +
+	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc2\x03\n" +

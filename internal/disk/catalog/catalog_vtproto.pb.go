@@ -52,6 +52,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ComparedReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComparedReplica))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.PinnedDigests) > 0 {
 		for k := range m.PinnedDigests {
 			v := m.PinnedDigests[k]
@@ -421,6 +426,9 @@ func (m *Entry) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.ComparedReplica != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComparedReplica))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -919,6 +927,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PinnedDigests[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedReplica", wireType)
+			}
+			m.ComparedReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComparedReplica |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1929,6 +1956,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PinnedDigests[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedReplica", wireType)
+			}
+			m.ComparedReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComparedReplica |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -28,6 +27,12 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 		return nil, protocol.ErrMigrationRequired
 	}
 	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: uint32(version.MaxCluster)}
+	// A migration refuses the deletes and the moves that resolve such a drop.
+	if s.state.ClusterVersion() == version.Cluster3 || !s.hasUnfencedEarlyHistory() {
+		if err := s.checkReturnedDisks(ctx, protocol.CheckAnonymousDrops); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if checkedIndex := s.state.Index(); response.PreviousClusterVersion < response.ClusterVersion {
 		err = s.raiseClusterVersion(ctx, s.state.Servers(), checkedIndex)
@@ -70,19 +75,12 @@ func (s *Server) persistClusterVersion(ctx context.Context, servers []*metadata.
 
 // checkNodeVersions returns nil if every metadata node and each of servers supports version.MaxCluster.
 func (s *Server) checkNodeVersions(ctx context.Context, servers []*metadata.Server) error {
-	ctx, cancel := context.WithTimeout(ctx, versionCheckTimeout)
-	defer cancel()
 	addresses := s.listMembers()
 	for _, server := range servers {
 		addresses = append(addresses, server.Location.Address)
 	}
-	failures := make([]error, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { failures[index] = s.checkNodeVersion(ctx, address) })
-	}
-	calls.Wait()
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) == 0 {
+	failures := checkNodes(ctx, addresses, s.checkNodeVersion)
+	if len(failures) == 0 {
 		return nil
 	}
 	return rpc.Errorf(rpc.Conflict, "%d of %d nodes are not ready for cluster version %d:\n%w",

@@ -44,6 +44,11 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 	if err := s.state.CheckFinalized(); err != nil && (reopens || request.IsSuspended != nil) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
+	if resumes := request.IsSuspended != nil && !*request.IsSuspended; resumes {
+		if err := s.checkReturnedDisks(ctx, protocol.CheckMissedImports); err != nil {
+			return nil, err
+		}
+	}
 	command := &metadata.ConfigureImports{Request: request, BaseRevision: uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery}
 	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
 	if err != nil {

@@ -73,7 +73,7 @@ func TestMissedStateOfRelease030UndoesNoDelete(t *testing.T) {
 	require.False(t, c.settings.IsSuspended)
 	for _, missed := range []*protocol.ImportState{{MapFile: 1, MapVersion: 1, IsSwitched: true}, {MapFile: 1}} {
 		c.settings.IsSuspended = false
-		require.NoError(t, service.SettleMissedState(t.Context(), missed))
+		require.ErrorIs(t, service.SettleMissedState(t.Context(), missed), errCutoverMissed)
 		require.True(t, c.settings.IsSuspended)
 	}
 }

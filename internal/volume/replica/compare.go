@@ -139,12 +139,12 @@ func (r *Replica) verifyContent(key uint32, savedKeyed []byte) {
 }
 
 // excludeCollision returns nil if a local copy that is opened after the call has the saved content or another digest.
-func (r *Replica) excludeCollision(ctx context.Context, key uint32, savedKeyed []byte) error {
+func (r *Replica) excludeCollision(ctx context.Context, key uint32, savedKeyed []byte, isForRepair bool) error {
 	if r.verifyContent(key, savedKeyed); !r.mayHaveCollidingCopy(key) {
 		return nil
 	}
 	info, err := r.store.Stat(key)
-	if err == nil && !r.verifyCopy(ctx, key, info.Digest) {
+	if err == nil && !r.verifyCopy(ctx, key, info.Digest) && (isForRepair || !r.isServedByMark(key, info.Digest)) {
 		return errUnverified
 	}
 	return err

@@ -93,6 +93,7 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 		m.addUnknownBytes(status)
 		m.describeFence(status)
 	}
+	m.addAnonymousDropBytes(statuses)
 	return statuses
 }
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -59,4 +61,31 @@ func (m *Manager) SettleMissedImports(ctx context.Context, settle func(context.C
 		}
 	}
 	return nil
+}
+
+// checkMissedImports fails while a disk has an unsettled state, or an import volume that the metadata lacks.
+func (m *Manager) checkMissedImports(ctx context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
+	// A server that has yet to register lists no disk.
+	if _, err := m.session.WaitForBarrier(ctx, time.Now().Add(metaclient.RequestTimeout)); err != nil {
+		return nil, err
+	}
+	for _, d := range m.listLoadedDisks() {
+		var parts []uint32
+		for _, store := range d.ListReplicas() {
+			if id := store.ID().Volume; m.Get(id) == nil && d.catalog.GetVolume(id).GetImport() != nil {
+				parts = append(parts, id)
+			}
+		}
+		slices.Sort(parts)
+		volumes, err := m.session.FindVolumes(ctx, parts)
+		if err != nil {
+			return nil, err
+		}
+		parts = slices.DeleteFunc(parts, func(id uint32) bool { return volumes[id] != nil })
+		if parts = slices.AppendSeq(parts, maps.Keys(d.catalog.ListMissedImports())); len(parts) > 0 {
+			return nil, rpc.Errorf(rpc.Conflict, `a rebuild by release 0.3.0 missed import volume %d in %s: rebuild again with this server ("smalti admin recover"). `+
+				`If this error remains, stop the server, run "smalti admin recover --declare-loss", and repeat the application's deletes`, parts[0], d.Directory())
+		}
+	}
+	return new(protocol.Empty), nil
 }

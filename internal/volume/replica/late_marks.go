@@ -34,6 +34,7 @@ func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
 		for _, r := range replicas {
 			r.compareQueuedCopies(ctx)
 			r.markQueuedCopies(ctx)
+			r.recordComparedMarks()
 		}
 	}
 }

@@ -78,12 +78,12 @@ func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) {
 	}
 	for key := range held.Subtract(r.verified).Subtract(r.deleted).Keys() {
 		switch {
+		case r.needsComparison(key):
+			r.uncompared.Add(key)
 		case r.disk.catalog.GetMark(r.volumeID, key) != 0:
 			r.unchecked.Add(key)
-		case r.hasMarks():
-			r.queueMarkLocked(key)
 		default:
-			r.uncompared.Add(key)
+			r.queueMarkLocked(key)
 		}
 	}
 }

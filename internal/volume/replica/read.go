@@ -54,6 +54,9 @@ func (r *Replica) OpenAfter(ctx context.Context, key uint32, barrier *metaclient
 		}
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
+	if err := r.checkAnonymousDrop(); err != nil {
+		return nil, err
+	}
 	r.addOpenCount(key, 1)
 	file, err := r.openVerified(ctx, key, barrier)
 	if err != nil {
@@ -156,8 +159,12 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 			return localErr
 		}
 	}
-	if f.local != nil && r.isVerified(f.key, f.Info.Digest) {
-		return nil
+	if f.local != nil {
+		if r.isServedByMark(f.key, f.Info.Digest) || r.isVerified(f.key, f.Info.Digest) {
+			return nil
+		} else if err := r.checkReplaceable(f.key, f.Info.Digest); err != nil {
+			return err
+		}
 	}
 	access := accessInfo
 	if f.local == nil {

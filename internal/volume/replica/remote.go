@@ -287,7 +287,7 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 		}
 	}
 	if !request.AcceptsUnverified {
-		if err := r.excludeCollision(ctx, request.Key, request.KeyedDigest); err != nil {
+		if err := r.excludeCollision(ctx, request.Key, request.KeyedDigest, request.Background); err != nil {
 			return err
 		}
 	}
@@ -307,7 +307,8 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	}
 	defer local.Close()
 	info := local.Info()
-	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.verifyCopy(ctx, request.Key, info.Digest) {
+	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.verifyCopy(ctx, request.Key, info.Digest) &&
+		(request.Background || request.Length == 0 || !r.isServedByMark(request.Key, info.Digest)) {
 		return errUnverified
 	}
 	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {

@@ -113,6 +113,8 @@ func (r *Replica) repairFile(
 		access := accessInfo
 		if localErr != nil {
 			access = accessForRepair
+		} else if err := r.checkReplaceable(key, local.Digest); err != nil && !isCorrupt {
+			return err
 		}
 		var err error
 		if source, err = r.openRemote(ctx, key, record, access); err != nil {

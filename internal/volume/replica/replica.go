@@ -41,6 +41,8 @@ type Replica struct {
 	isOpenSinceCreation atomic.Bool
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
+	// dropWitness is the id of a replica for which hasAnonymousDrop is true, or 0.
+	dropWitness atomic.Uint32
 
 	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
 	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
@@ -91,6 +93,8 @@ type Replica struct {
 	unmarked bitmap.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
 	unchecked bitmap.Bitmap
+	// differing has the keys of which a comparison has found another content.
+	differing bitmap.Bitmap
 	// uncompared has the held keys for which needsComparison was true when they were loaded.
 	uncompared  bitmap.Bitmap
 	comparisons singleflight.Group
@@ -106,6 +110,10 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
 	replica.volume.Store(volume)
+	if replica.hasAnonymousDrop() {
+		replica.dropWitness.Store(replica.id)
+		manager.workers.Go(replica.runAnonymousDropReports)
+	}
 	return replica
 }
 

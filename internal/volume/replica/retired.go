@@ -15,6 +15,10 @@ func (m *Manager) RegisterRetiredProcedures() {
 	protocol.ListUncommittedHolders.Handle(m.config.RPC, m.listUncommittedHolders)
 	protocol.OfferDisplacedCopy.Handle(m.config.RPC, m.recordOffer)
 	protocol.ReadDisplacedCopy.Handle(m.config.RPC, m.readDisplacedCopy)
+	protocol.ListRemainingContent.Handle(m.config.RPC, m.listRemainingContent)
+	protocol.CheckMissedImports.Handle(m.config.RPC, m.checkMissedImports)
+	protocol.CheckAnonymousDrops.Handle(m.config.RPC, m.checkAnonymousDrops)
+	protocol.ReportAnonymousDrop.Handle(m.config.RPC, m.recordAnonymousDrop)
 }
 
 func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*protocol.VolumeReplicas, error) {

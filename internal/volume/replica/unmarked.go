@@ -29,14 +29,14 @@ const (
 	holderEquals
 )
 
-// isCopyProven decides from the answers of the other holders. After a waiver, the last readable copy suffices.
-func isCopyProven(answers []holderAnswer, isVolumeWaived bool) bool {
+// isCopyProven decides from the answers of the other holders. With acceptsLastCopy, the last readable copy suffices.
+func isCopyProven(answers []holderAnswer, acceptsLastCopy bool) bool {
 	return slices.Contains(answers, holderEquals) ||
-		isVolumeWaived && !slices.Contains(answers, holderDiffers) && !slices.Contains(answers, holderSilent)
+		acceptsLastCopy && !slices.Contains(answers, holderDiffers) && !slices.Contains(answers, holderSilent)
 }
 
 func (r *Replica) needsComparison(key uint32) bool {
-	return !r.hasMarks() && r.disk.catalog.GetMark(r.volumeID, key) == 0
+	return !r.hasTrustedMarks() || !r.hasMarks() && r.disk.catalog.GetMark(r.volumeID, key) == 0
 }
 
 // countUncomparedCopies counts all files of a replica whose states are not loaded yet.
@@ -83,7 +83,7 @@ func (r *Replica) compareWithHolders(ctx context.Context, key uint32, holders []
 	others := slices.DeleteFunc(slices.Clone(holders), func(holder *protocol.VolumeMember) bool {
 		return holder.Id == r.id || r.Volume().FindMember(holder.Id).GetIsWaived()
 	})
-	if !isCopyProven(r.askHolders(ctx, key, local, others, isBackground), r.Volume().IsWaived) ||
+	if !isCopyProven(r.askHolders(ctx, key, local, others, isBackground), r.Volume().IsWaived || r.isServedByMark(key, local.getDigest())) ||
 		r.getPinned(key) != nil || r.contradictsMark(key, local.getDigest()) {
 		return false
 	}
@@ -133,5 +133,8 @@ func (r *Replica) askHolder(ctx context.Context, key uint32, local contentID, ho
 	case bytes.Equal(local, slices.Concat(response.Digest, response.KeyedDigest)):
 		return holderEquals
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.differing.Add(key)
 	return holderDiffers
 }

@@ -2,6 +2,7 @@ package volumeserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ var testSecret = bytes.Repeat([]byte{7}, fileid.SecretSize)
 // fakeMetadata is a sequential model of the metadata tier, with one volume. Tests
 // use it to delay calls and to make the ordered changes that a scheduler would.
 type fakeMetadata struct {
+	clusterVersion version.Cluster // 0 means version.MaxCluster.
+
 	format  version.Cluster // Of the volume.
 	mutex   sync.Mutex
 	index   uint64
@@ -211,7 +214,7 @@ func (m *fakeMetadata) register(request *protocol.RegisterRequest) *protocol.Reg
 			}
 		})
 	}
-	response := &protocol.RegisterResponse{Server: uint32(index + 1), Registration: m.index, ClusterVersion: uint32(version.MaxCluster)}
+	response := &protocol.RegisterResponse{Server: uint32(index + 1), Registration: m.index, ClusterVersion: uint32(cmp.Or(m.clusterVersion, version.MaxCluster))}
 	for _, disk := range request.Disks {
 		response.Grants = append(response.Grants, &protocol.DiskGrant{Disk: disk.Disk})
 	}

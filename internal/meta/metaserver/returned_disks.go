@@ -1,0 +1,54 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// checkReturnedDisks returns nil if check succeeds at every server that has a disk in service, or the metadata was never rebuilt.
+func (s *Server) checkReturnedDisks(ctx context.Context, check rpc.Procedure[protocol.Empty, protocol.Empty]) error {
+	if s.log.History().GetPosition().GetRecoveryCount() == 0 {
+		return nil
+	}
+	var addresses []string
+	for _, server := range s.state.Servers() {
+		if slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing && disk.Admission < metadata.DiskFenced }) {
+			addresses = append(addresses, server.Location.Address)
+		}
+	}
+	failures := checkNodes(ctx, addresses, func(ctx context.Context, address string) error {
+		switch _, err := check.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty)); {
+		case err == nil:
+			return nil
+		case rpc.CodeOf(err) == rpc.Conflict:
+			return fmt.Errorf("%s: %w", address, err)
+		default:
+			return fmt.Errorf(`%s was not checked; start or upgrade it, or run "smalti admin recover --declare-loss" if it is lost: %w`, address, err)
+		}
+	})
+	if len(failures) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "nothing was changed, since %d servers may have deletes that the metadata lacks:\n%v",
+		len(failures), errors.Join(failures[:min(len(failures), maxListedNodeCount)]...))
+}
+
+// checkNodes calls check for all addresses at once, and returns its errors.
+func checkNodes(ctx context.Context, addresses []string, check func(ctx context.Context, address string) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, versionCheckTimeout)
+	defer cancel()
+	failures := make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { failures[index] = check(ctx, address) })
+	}
+	calls.Wait()
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// Release 0.3.0 marked the copies in earlier volumes from their held bits alone. So marked copies are compared too, until the
+// catalog records that all were. Meanwhile such a copy is served unless a holder differs, but is no source of a repair.
+
+// hasTrustedMarks reports whether a mark proves its copy.
+func (r *Replica) hasTrustedMarks() bool {
+	return r.hasMarks() || r.disk.catalog.AreMarksCompared(r.volumeID, r.id)
+}
+
+// hasUncomparedMark reports whether only an untrusted mark vouches for the local copy of key, which has digest.
+func (r *Replica) hasUncomparedMark(key uint32, digest storage.Digest) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isLoaded && r.uncompared.Contains(key) && !r.verified.Contains(key) && r.pinned[key] == nil &&
+		r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(digest[:])
+}
+
+// isServedByMark follows a lookup of key, which attempts the comparison.
+func (r *Replica) isServedByMark(key uint32, digest storage.Digest) bool {
+	r.mutex.RLock()
+	differs := r.differing.Contains(key)
+	r.mutex.RUnlock()
+	return !differs && r.hasUncomparedMark(key, digest)
+}
+
+// checkReplaceable fails if a server of release 0.3.0, which trusts its marks, could overrule the marked local copy.
+func (r *Replica) checkReplaceable(key uint32, digest storage.Digest) error {
+	if r.manager.config.Version.Get() < version.Cluster4 && r.hasUncomparedMark(key, digest) {
+		return rpc.Errorf(rpc.Unavailable, "no other replica confirms this copy of key %d of volume %d; start and upgrade all servers, and run smalti admin finalize", key, r.volumeID)
+	}
+	return nil
+}
+
+// recordComparedMarks ends the comparisons once every marked copy is verified, and release 0.3.0 can add no mark.
+func (r *Replica) recordComparedMarks() {
+	if r.hasTrustedMarks() || r.manager.config.Version.Get() < version.Cluster4 {
+		return
+	}
+	var remaining bitmap.Bitmap
+	r.mutex.RLock()
+	remaining.AddAll(r.uncompared)
+	remaining.AddAll(r.unproven)
+	remaining, wasLoaded := remaining.Subtract(r.verified).Subtract(r.deleted), r.wasLoaded
+	r.mutex.RUnlock()
+	isMarked := func(key uint32) bool { return r.disk.catalog.GetMark(r.volumeID, key) != 0 }
+	if wasLoaded && !slices.ContainsFunc(slices.Collect(remaining.Keys()), isMarked) {
+		r.disk.catalog.SetComparedReplica(r.volumeID, r.id)
+	}
+}

@@ -1,0 +1,33 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func TestDrainIsDoneOnlyOnceTheServerStoresNoFile(t *testing.T) {
+	c, id, server := startWithSmallFile(t, 4)
+	requireRefusal := func(expected string) {
+		output, err := c.NewCommand("admin", "drain", server.Address).CombinedOutput()
+		require.Error(t, err, "%s", output)
+		require.Contains(t, string(output), expected)
+		require.NotContains(t, string(output), "Done.")
+	}
+	path := filepath.Join(server.DataDirectory, fmt.Sprintf("displaced-%d-%d-00", id.Volume, id.Key()))
+	require.NoError(t, os.WriteFile(path, []byte("other content"), 0o600))
+	requireRefusal(filepath.Base(path))
+
+	require.NoError(t, os.Remove(path))
+	cluster.Stop(server)
+	requireRefusal("smalti admin remove-server")
+
+	cluster.Restart(server)
+	require.Contains(t, string(c.RunCommand("admin", "drain", server.Address)), "Done.")
+	require.Equal(t, 3, countDeletedCopies(t, c))
+}
