@@ -335,3 +335,14 @@ func TestRefusedDeclarationKeepsTheNamedServersInItsCommand(t *testing.T) {
 		require.ErrorContains(c.t, c.applyLoss(c.planLoss(servers[3])), "--yes --absent "+servers[2].address+","+servers[3].address)
 	})
 }
+
+func TestDeclarationNeedsTheNameOfAServerThatHasJustStartedWithoutADisk(t *testing.T) {
+	simulate(t, 1, []int{1, 1, 2}, func(c *cluster, servers []*server) {
+		c.saveFilesOnEachDisk(servers[2])
+		time.Sleep(5 * time.Minute)
+		c.powerOff(servers[0]) // No repair ends meanwhile, which would remove the disk from the plan.
+		c.powerOff(servers[1])
+		c.startReady(servers[2].address, c.powerOff(servers[2])[0])
+		require.ErrorContains(c.t, c.applyLoss(c.planLoss(servers[:2]...)), ","+servers[2].address)
+	})
+}

@@ -45,10 +45,6 @@ func newMergeModel(t *testing.T, seed uint64) *mergeModel {
 		if m.lossShare > 0 {
 			clockOffset = time.Duration(m.random.IntN(3)) * time.Hour
 		}
-		// Without a vacuum, a failed request can hide from the counts that its replica has lost a later one.
-		if m.failureShare > 0 && m.lossShare > 0 {
-			replica.Vacuum()
-		}
 		m.replicas, m.clockOffsets = append(m.replicas, replica), append(m.clockOffsets, clockOffset)
 	}
 	for key := range uint64(modelKeyCount) {
