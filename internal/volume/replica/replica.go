@@ -110,6 +110,7 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
 	replica.volume.Store(volume)
+	replica.recordComparedMarks()
 	if replica.hasAnonymousDrop() {
 		replica.dropWitness.Store(replica.id)
 		manager.workers.Go(replica.runAnonymousDropReports)

@@ -53,8 +53,7 @@ func (r *Replica) recordComparedMarks() {
 	remaining.AddAll(r.unproven)
 	remaining, wasLoaded := remaining.Subtract(r.verified).Subtract(r.deleted), r.wasLoaded
 	r.mutex.RUnlock()
-	isMarked := func(key uint32) bool { return r.disk.catalog.GetMark(r.volumeID, key) != 0 }
-	if wasLoaded && !slices.ContainsFunc(slices.Collect(remaining.Keys()), isMarked) {
+	if marked := r.disk.catalog.ListMarkedKeys(r.volumeID); len(marked) == 0 || wasLoaded && !slices.ContainsFunc(marked, remaining.Contains) {
 		r.disk.catalog.SetComparedReplica(r.volumeID, r.id)
 	}
 }
