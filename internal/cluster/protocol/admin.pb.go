@@ -493,7 +493,9 @@ type DrainStatus struct {
 	RemainingCount uint32 `protobuf:"varint,1,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
 	MovingCount    uint32 `protobuf:"varint,2,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`
 	// Why none of them can move, or empty.
-	StuckReason   string `protobuf:"bytes,3,opt,name=stuck_reason,json=stuckReason,proto3" json:"stuck_reason,omitempty"`
+	StuckReason string `protobuf:"bytes,3,opt,name=stuck_reason,json=stuckReason,proto3" json:"stuck_reason,omitempty"`
+	// The sum of DiskStatus.uncommitted_bytes and unknown_bytes of the draining disks. No move copies those.
+	KeptBytes     uint64 `protobuf:"varint,4,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,13 @@ func (x *DrainStatus) GetStuckReason() string {
 		return x.StuckReason
 	}
 	return ""
+}
+
+func (x *DrainStatus) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
 }
 
 type DiskDetail struct {
@@ -1870,11 +1879,13 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12\x1f\n" +
 	"\vreplaced_by\x18\n" +
 	" \x01(\rR\n" +
-	"replacedBy\"|\n" +
+	"replacedBy\"\x9b\x01\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +
-	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\"\xea\x02\n" +
+	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x04 \x01(\x04R\tkeptBytes\"\xea\x02\n" +
 	"\n" +
 	"DiskDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +

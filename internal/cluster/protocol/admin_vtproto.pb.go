@@ -460,6 +460,11 @@ func (m *DrainStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.StuckReason) > 0 {
 		i -= len(m.StuckReason)
 		copy(dAtA[i:], m.StuckReason)
@@ -1767,6 +1772,9 @@ func (m *DrainStatus) SizeVT() (n int) {
 	l = len(m.StuckReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeptBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3413,6 +3421,25 @@ func (m *DrainStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StuckReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBytes", wireType)
+			}
+			m.KeptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7217,6 +7244,25 @@ func (m *DrainStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StuckReason = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBytes", wireType)
+			}
+			m.KeptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

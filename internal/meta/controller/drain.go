@@ -28,6 +28,8 @@ func (c *Controller) describeDrain(server *metadata.Server, departureCounts map[
 	drain, stalledCount := new(protocol.DrainStatus), uint32(0)
 	for _, disk := range server.Disks {
 		if isDraining(disk.ID) {
+			reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID)
+			drain.KeptBytes += reported.GetUncommittedBytes() + reported.GetUnknownBytes()
 			drain.RemainingCount += uint32(disk.ReplicaCount)
 			drain.MovingCount += departureCounts[disk.ID].total
 			stalledCount += departureCounts[disk.ID].stalled

@@ -171,6 +171,7 @@ func AssessServer(server *protocol.ServerStatus) Verdict {
 	if drain := server.Drain; drain != nil {
 		addPart(drain.RemainingCount == 0 && server.Draining, LevelOK, "drained")
 		addPart(drain.RemainingCount == 0 && !server.Draining && drainingCount > 0, LevelOK, "%s drained", english.Plural(drainingCount, "disk", ""))
+		addPart(drain.RemainingCount == 0 && drain.KeptBytes > 0, LevelOK, "keeps uncommitted files")
 		addPart(drain.StuckReason != "", LevelWarning, "drain stuck (%d left)", drain.RemainingCount)
 		addPart(drain.RemainingCount > 0 && drain.StuckReason == "", LevelOK, "draining (%d left)", drain.RemainingCount)
 	}

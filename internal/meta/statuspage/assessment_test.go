@@ -39,6 +39,7 @@ func TestEachFaultOfAServerIsNamed(t *testing.T) {
 		{"ready", "Volume servers with a nearly full disk: v1 /mnt/2", &protocol.DiskDetail{Path: "/mnt/2", CapacityBytes: 100, FreeBytes: 4}, nil},
 		{"ready", "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-rebuild): v1 /mnt/2 (9 B)", &protocol.DiskDetail{Path: "/mnt/2", UnknownBytes: 9}, nil},
 		{state: "drained", drain: &protocol.DrainStatus{}},
+		{state: "drained, keeps uncommitted files", drain: &protocol.DrainStatus{KeptBytes: 1}},
 		{state: "1 disk drained", disk: &protocol.DiskDetail{Id: 8, Draining: true}, drain: &protocol.DrainStatus{}},
 		{state: "draining (3 left)", drain: &protocol.DrainStatus{RemainingCount: 3}},
 		{"drain stuck (3 left)", "Drains that are stuck: v1 (no space)", nil, &protocol.DrainStatus{RemainingCount: 3, StuckReason: "no space"}},
