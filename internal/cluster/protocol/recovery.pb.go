@@ -92,6 +92,8 @@ type RecoverySource struct {
 	Host     string        `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Disks    []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	Offers   []*DiskOffer  `protobuf:"bytes,30,rep,name=offers,proto3" json:"offers,omitempty"`
+	// One of its data directories has no disk that gives evidence. No other source need remember that disk.
+	LacksDisk bool `protobuf:"varint,31,opt,name=lacks_disk,json=lacksDisk,proto3" json:"lacks_disk,omitempty"`
 	// Of a metadata node. An intact one has neither halted nor lost its disk.
 	IsIntact bool   `protobuf:"varint,6,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	Process  uint64 `protobuf:"fixed64,7,opt,name=process,proto3" json:"process,omitempty"`
@@ -199,6 +201,13 @@ func (x *RecoverySource) GetOffers() []*DiskOffer {
 		return x.Offers
 	}
 	return nil
+}
+
+func (x *RecoverySource) GetLacksDisk() bool {
+	if x != nil {
+		return x.LacksDisk
+	}
+	return false
 }
 
 func (x *RecoverySource) GetIsIntact() bool {
@@ -1666,7 +1675,7 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xe6\x05\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\x85\x06\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
@@ -1677,7 +1686,9 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x121\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x122\n" +
-	"\x06offers\x18\x1e \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x1b\n" +
+	"\x06offers\x18\x1e \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x1d\n" +
+	"\n" +
+	"lacks_disk\x18\x1f \x01(\bR\tlacksDisk\x12\x1b\n" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +

@@ -83,7 +83,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 		return nil, err
 	}
 	p.allNodes, p.cluster.Loss, p.summary.ExcludedSources = allNodes, loss.record, loss.excluded
-	p.hasEveryServer = len(p.servers.absent) == 0 && len(subtractAddresses(request.Inventory, listServerAddresses(servers))) == 0
+	p.hasEveryServer = len(p.listIncompleteServers(servers)) == 0 && len(subtractAddresses(request.Inventory, listServerAddresses(servers))) == 0
 	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err
 	}
@@ -121,8 +121,14 @@ func listServerAddresses(servers []*source) (addresses []string) {
 	return addresses
 }
 
+// listIncompleteServers returns attendance.incomplete.
+func (p *planner) listIncompleteServers(servers []*source) []string {
+	lacking := slices.DeleteFunc(slices.Clone(servers), func(server *source) bool { return !server.LacksDisk })
+	return slices.Concat(p.servers.absent, listServerAddresses(lacking))
+}
+
 func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
-	found := attendance{answering: listServerAddresses(servers), incomplete: p.servers.absent, hasSyncedDeletes: p.hasSyncedDeletes}
+	found := attendance{answering: listServerAddresses(servers), incomplete: p.listIncompleteServers(servers), hasSyncedDeletes: p.hasSyncedDeletes}
 	absent, err := found.checkInventory(request)
 	if err != nil {
 		p.summary.Refusal = err.Error()

@@ -60,6 +60,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 	}
 	source := m.session.DescribeSource()
 	source.MaxClusterVersion = uint32(version.MaxCluster)
+	source.LacksDisk = len(offers) < len(m.config.Disks.DescribeDisks())
 	source.ImportSettings, source.Offers = m.session.GetImportSettings(), offers
 	for _, d := range m.selectDisks(func(d *disk) bool {
 		return slices.ContainsFunc(offers, func(offer *protocol.DiskOffer) bool { return offer.Disk == d.ID() })
