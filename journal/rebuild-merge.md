@@ -47,6 +47,7 @@ No list helps if every present disk is outdated. Such disks notice only that a s
 - The list had only the disks that servers still had. Repair removes a fenced disk from a running server within seconds, so a second rebuild found every server complete,
   and answered 404 for a saved file that only that disk had. The rebuilt state now keeps such disks until a declaration of loss, and the list includes them.
   Keeping them on their servers was not built: the status would show a failed disk after each replacement.
+- An undecided key is committed without a holder, which refused only its reads. A recorded run with 10 rebuilds showed a lookup that reported such a failed upload as saved.
 - The search for disputes still counted copies, so a repeated report changed the result. The property test found that at its tenth seed.
 - A removed replica with a needed copy could take the place of an absent voter. Two outdated replicas could then have confirmed the volume. It now only joins a move.
 

@@ -22,10 +22,9 @@ func (c *cluster) listFilesWithoutHolder() (ids []string) {
 	return ids
 }
 
-func TestFailedUploadsThatARebuildLeavesUndecidedAreListed(t *testing.T) {
+func TestFailedUploadsThatARebuildLeavesUndecidedAreListedAndNotReportedAsSaved(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		c.saveFiles(1)
-		id := c.assign()
+		savedID, id := c.saveFiles(1)[0], c.assign()
 		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
 		c.network.cut(servers[1].endpoint, servers[2].endpoint)
 		for _, s := range servers[:2] {
@@ -34,6 +33,10 @@ func TestFailedUploadsThatARebuildLeavesUndecidedAreListed(t *testing.T) {
 		require.Equal(c.t, []string{id}, c.recoverAfterPowerLoss().UndecidedIds)
 		time.Sleep(repairTime)
 		require.Equal(c.t, []string{id}, c.listFilesWithoutHolder())
+		_, err := protocol.Lookup.Call(c.t.Context(), c.admin, &protocol.LookupRequest{FileId: id})
+		require.ErrorContains(c.t, err, "smalti rm")
+		_, err = protocol.Lookup.Call(c.t.Context(), c.admin, &protocol.LookupRequest{FileId: savedID})
+		require.NoError(c.t, err)
 	})
 }
 

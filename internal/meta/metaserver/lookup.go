@@ -108,6 +108,9 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 			if err := readState.Decide(readstate.Key{Recorded: state, IsDisputed: isDisputed, MayBeSaved: mayBeSaved}).Refusal(volume.ID); err != nil {
 				return nil, err
 			}
+			if err := r.server.checkFileDecided(volume, l.Key()); err != nil {
+				return nil, err
+			}
 		} else if volume != nil && !r.server.log.HaveAllNodesJoined() {
 			return nil, errNodeNeverJoined
 		}
@@ -119,6 +122,18 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 		return &protocol.LookupResponse{Dropped: true}, nil
 	}
 	return r.server.listLocations(volume)
+}
+
+// checkFileDecided refuses a key that a rebuild has committed without a holder. All of its uploads may have failed.
+func (s *Server) checkFileDecided(volume *metadata.Volume, key uint32) error {
+	if !volume.IsRebuilt() {
+		return nil
+	}
+	if record := s.state.LookUpFile(volume.ID, key); record.State != metadata.Saved || len(record.Holders) > 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Unavailable, "the rebuild of the metadata found no proof that this file was saved; %s; "+
+		"if its copies differ, delete it with smalti rm", readstate.DescribeWaiver(volume.ID))
 }
 
 // listLocations returns the servers that have the volume, reachable ones first.
