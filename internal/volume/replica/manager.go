@@ -167,7 +167,7 @@ func (m *Manager) Get(volume uint32) *Replica {
 }
 
 // ErrDropped is the cause of Resolve's error for a volume that no longer exists.
-var ErrDropped = errors.New("all its files are deleted")
+var ErrDropped = errors.New("it had no live file, so " + rpc.DeletedMarker)
 
 // MisdirectedError is the cause of Resolve's error for a volume on other servers.
 type MisdirectedError struct {

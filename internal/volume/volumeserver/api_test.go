@@ -348,6 +348,7 @@ func TestDroppedVolume(t *testing.T) {
 	c.a.get(id).expect(http.StatusNotFound, "deleted")
 	c.a.put(id, nil).expect(http.StatusServiceUnavailable, `"code":"sealed"`)
 	c.a.delete(id).expect(http.StatusAccepted, "")
+	c.a.delete(id, "If-Match", "*").expect(http.StatusAccepted, "")
 	c.waitUntil("an erased replica", func() bool { return len(c.a.disks.ListDisks()[0].ListReplicas()) == 0 })
 }
 
