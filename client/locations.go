@@ -57,7 +57,7 @@ func (c *Client) findLocations(ctx context.Context, subject string, request *pro
 }
 
 // errVolumeDropped is a NotFound that Delete can tell from an id that never existed.
-var errVolumeDropped = rpc.Errorf(rpc.NotFound, "every file of the volume is deleted")
+var errVolumeDropped = rpc.Errorf(rpc.NotFound, "the volume was dropped, so "+rpc.DeletedMarker)
 
 func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	response, err := protocol.Lookup.CallAny(ctx, c.metadata, request)
