@@ -216,9 +216,22 @@ func (d *disk) writeDisplacedCopy(volume, key uint32, hasher *digest.Hasher, wri
 	return path, system.SyncDir(d.Directory())
 }
 
+// removeInterruptedCopy removes what a crash or an error in writeDisplacedCopy has left. The store still had that content.
+func (d *disk) removeInterruptedCopy() error {
+	d.displacementMutex.Lock()
+	defer d.displacementMutex.Unlock()
+	if err := d.Guard().Remove(filepath.Join(d.Directory(), displacedTemporaryName)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // eraseDisplacedCopies removes those of deleted files, and offers the others for repairs.
 func (m *Manager) eraseDisplacedCopies(ctx context.Context, d *disk) error {
 	names, err := d.Guard().ReadDir(d.Directory())
+	if slices.Contains(names, displacedTemporaryName) {
+		err = errors.Join(err, d.removeInterruptedCopy())
+	}
 	for _, name := range names {
 		volume, key, keyedDigest, isValid := parseDisplacedName(name)
 		if !isValid {
