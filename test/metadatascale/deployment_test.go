@@ -45,6 +45,7 @@ type deployment struct {
 	nodes     []*cluster.Node
 	addresses []string
 	servers   []*simulatedServer
+	tokens    fencingTokens
 	// disconnectServers stops all traffic of the servers. Their connections stay open.
 	disconnectServers func()
 	stalePools        []*rpc.Pool
@@ -89,7 +90,7 @@ func (d *deployment) newPool() *rpc.Pool {
 func (d *deployment) restartServers() {
 	d.servers = nil
 	for id := range d.size.serverCount {
-		d.servers = append(d.servers, &simulatedServer{id: id + 1, size: d.size, identity: newRegistration(id + 1)})
+		d.servers = append(d.servers, &simulatedServer{id: id + 1, size: d.size, identity: newRegistration(id + 1), tokens: &d.tokens})
 	}
 }
 

@@ -88,8 +88,10 @@ func load(t *testing.T, nodes []*cluster.Node, size size) {
 			RPC:   rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
 			Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID}),
 		}
+		config.InitialState = replog.SeedHistory(metadata.NewInitialState(1), 0)
 		require.NoError(t, replog.Bootstrap(config))
 		state := metadata.New(replog.DefaultWindow)
+		config.KeepsHistory = state.KeepsHistory
 		log, err := replog.Open(config, unreadState{state})
 		require.NoError(t, err)
 		if l.logs = append(l.logs, log); l.state == nil {

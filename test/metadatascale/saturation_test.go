@@ -50,7 +50,7 @@ type closedLoop struct {
 }
 
 func (d *deployment) runSaturationStep(step saturationStep) {
-	loop := &closedLoop{traffic: traffic{idsPerAssign: uint32(step.idsPerCall)}}
+	loop := &closedLoop{traffic: traffic{tokens: &d.tokens, idsPerAssign: uint32(step.idsPerCall)}}
 	for index := range step.uploaderCount {
 		loop.running.Add(1)
 		loop.startUpload(d.servers[index%len(d.servers)].group.Clients()[0])

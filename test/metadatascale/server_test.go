@@ -35,6 +35,7 @@ type simulatedServer struct {
 	size     size
 	identity *protocol.RegisterRequest
 	group    *rpc.Group
+	tokens   *fencingTokens
 	// isCurrent is set while the metadata has every replica status of this server,
 	// and the server has every volume change that it was told of.
 	isCurrent atomic.Bool
@@ -42,6 +43,7 @@ type simulatedServer struct {
 	registration *protocol.RegisterResponse
 	sequence     uint64
 	cursor       uint64
+	restartCount uint32
 	needsListing bool
 	replicas     map[uint32]uint32 // by volume
 	digest       uint64
@@ -50,6 +52,34 @@ type simulatedServer struct {
 	wasDeferred  bool
 	// hasWrongDigest makes the metadata nodes ask for a full report.
 	hasWrongDigest bool
+}
+
+// fencingTokens has the token of each replica that a simulated server has opened.
+type fencingTokens struct{ byReplica sync.Map }
+
+func (f *fencingTokens) set(volume, replica uint32, token uint64) {
+	f.byReplica.Store([2]uint32{volume, replica}, token)
+}
+
+func (f *fencingTokens) get(volume, replica uint32) uint64 {
+	value, _ := f.byReplica.Load([2]uint32{volume, replica})
+	token, _ := value.(uint64)
+	return token
+}
+
+// waitForVolumes fails unless the first two replicas of each assigned volume open it within callTimeout.
+// A real replica cannot vote before that either.
+func (f *fencingTokens) waitForVolumes(response *protocol.AssignResponse) error {
+	deadline := time.Now().Add(callTimeout)
+	for _, run := range response.Runs {
+		for f.get(run.Volume, 1) == 0 || f.get(run.Volume, 2) == 0 {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("the servers of volume %d have not opened it", run.Volume)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return nil
 }
 
 func newRegistration(server uint32) *protocol.RegisterRequest {
@@ -95,12 +125,11 @@ func callHedged[Request, Response any](
 	return procedure.CallHedged(ctx, &rpc.Hedger{MinDelay: hedgeDelay}, group.Clients(), request)
 }
 
-func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) (err error) {
+func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) error {
 	if s.registration == nil {
-		if s.registration, err = call(ctx, group, protocol.Register, s.identity); err != nil {
+		if err := s.register(ctx, group); err != nil {
 			return err
 		}
-		s.cursor, s.needsListing, s.replicas = s.registration.Registration, true, make(map[uint32]uint32)
 	}
 	if s.needsListing {
 		if err := s.listVolumes(ctx, group); err != nil {
@@ -108,6 +137,19 @@ func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) (err e
 		}
 	}
 	return s.sendHeartbeat(ctx, group)
+}
+
+func (s *simulatedServer) register(ctx context.Context, group *rpc.Group) error {
+	response, err := call(ctx, group, protocol.Register, s.identity)
+	for err == nil && response.RetryIndex != 0 {
+		s.identity.ObservedIndex = response.RetryIndex
+		response, err = call(ctx, group, protocol.Register, s.identity)
+	}
+	if err != nil {
+		return err
+	}
+	s.registration, s.cursor, s.needsListing, s.replicas = response, response.Registration, true, make(map[uint32]uint32)
+	return nil
 }
 
 func (s *simulatedServer) listVolumes(ctx context.Context, group *rpc.Group) error {
@@ -133,6 +175,7 @@ func (s *simulatedServer) addVolumes(volumes []*protocol.Volume) {
 		for _, listed := range volume.Replicas {
 			if listed.Server == s.id && s.replicas[volume.Id] == 0 {
 				s.replicas[volume.Id] = listed.Id
+				s.tokens.set(volume.Id, listed.Id, s.registration.Grants[0].Token)
 				s.digest ^= protocol.HashReplica(volume.Id, listed.Id)
 				s.unreported = append(s.unreported, volume.Id)
 			}
@@ -150,7 +193,7 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 		request.ReplicaDigest++
 	}
 	for _, volume := range s.unreported[:min(len(s.unreported), maxHeartbeatLength)] {
-		status := &protocol.ReplicaStatus{Volume: volume, Replica: s.replicas[volume]}
+		status := &protocol.ReplicaStatus{Volume: volume, Replica: s.replicas[volume], RestartCount: s.restartCount}
 		if volume <= s.size.volumeCount {
 			status.SizeBytes, status.FileCount = s.size.getVolumeBytes(), s.size.filesPerVolume/4*3
 		}
@@ -163,8 +206,8 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 	if !response.StatusesDeferred {
 		s.unreported = s.unreported[len(request.Replicas):]
 	}
-	if response.ReportAll && len(s.unreported) == 0 {
-		s.hasWrongDigest = false
+	if (response.ReportAll || response.Changes.RestartCount > s.restartCount) && len(s.unreported) == 0 {
+		s.hasWrongDigest, s.restartCount = false, max(s.restartCount, response.Changes.RestartCount)
 		for volume := range s.replicas {
 			s.unreported = append(s.unreported, volume)
 		}

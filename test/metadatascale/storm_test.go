@@ -29,6 +29,7 @@ func (d *deployment) runStorm(index int, steady steadyLatencies) {
 	variant := variants[index%len(variants)]
 	switch variant {
 	case "restart":
+		load.areServersRestarting.Store(true)
 		d.restartServers()
 	case "digest":
 		for _, server := range d.servers {
@@ -92,6 +93,7 @@ func (d *deployment) growLogUntilTruncated(nodes []*cluster.Node) {
 	for round := 0; len(nodes) > 0; round++ {
 		for range 16 {
 			request := &protocol.ReportHeldRequest{Replicas: []*protocol.HeldKeys{newFiller(1)}}
+			request.Replicas[0].Token = d.tokens.get(1, request.Replicas[0].Replica)
 			if _, err := protocol.ReportHeld.Call(d.t.Context(), pool.Client(nodes[0].Address), request); rpc.CodeOf(err) != rpc.Unavailable {
 				require.NoError(d.t, err)
 			}

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/test/metadataload"
 )
@@ -26,12 +28,16 @@ const (
 // ids, with lookups and deletes of loaded files beside them.
 type traffic struct {
 	size                               size
+	tokens                             *fencingTokens
 	groups                             []*rpc.Group
 	idsPerAssign                       uint32
 	assigns, commits, lookups, deletes metadataload.Latencies
 	start, end                         time.Time
 	// stop ends the load, and waits for the calls in progress.
 	stop func()
+
+	// areServersRestarting is set while a commit may have the fencing token of a previous process.
+	areServersRestarting atomic.Bool
 
 	mutex    sync.Mutex
 	assigned []uint64
@@ -40,7 +46,7 @@ type traffic struct {
 }
 
 func (d *deployment) startTraffic(assignCallsPerSecond int, idsPerAssign uint32) *traffic {
-	load := &traffic{size: d.size, idsPerAssign: idsPerAssign}
+	load := &traffic{size: d.size, tokens: &d.tokens, idsPerAssign: idsPerAssign}
 	// Growing these while calls wait for their locks would show as latency.
 	callCount := assignCallsPerSecond * int((*steadyDuration + time.Minute).Seconds())
 	load.assigns.Grow(callCount)
@@ -90,9 +96,17 @@ func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
 	if err != nil {
 		return
 	}
+	err = t.tokens.waitForVolumes(response)
 	commit := t.newCommit(response)
+	if err != nil {
+		t.commits.Record(scheduled, err)
+		return
+	}
 	scheduled = time.Now()
 	committed, err := call(context.Background(), group, protocol.Commit, commit)
+	if t.areServersRestarting.Load() && slices.Contains(committed.GetStates(), protocol.FileState_FILE_STATE_SUPERSEDED) {
+		committed, err = nil, metadata.ErrSuperseded
+	}
 	t.commits.Record(scheduled, err)
 	t.checkCommit(commit, committed)
 }
@@ -100,6 +114,12 @@ func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
 // newCommit records the ids of response as assigned, and returns their commit.
 func (t *traffic) newCommit(response *protocol.AssignResponse) *protocol.CommitRequest {
 	commit := metadataload.NewCommit(response)
+	for _, run := range response.Runs {
+		firstToken, secondToken := t.tokens.get(run.Volume, 1), t.tokens.get(run.Volume, 2)
+		for range run.Macs {
+			commit.FirstTokens, commit.SecondTokens = append(commit.FirstTokens, firstToken), append(commit.SecondTokens, secondToken)
+		}
+	}
 	t.mutex.Lock()
 	t.assigned = append(t.assigned, commit.Files...)
 	t.mutex.Unlock()
