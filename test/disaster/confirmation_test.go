@@ -69,10 +69,22 @@ func (s *site) drainLostServers(servers []*cluster.Node) {
 func TestDrainedServersAreNotAwaitedAsWitnessesOfTheHistory(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 7})
 	id := s.saveFiles(1)[0]
+	// Exactly two of the four lost servers have a replica of id.
+	_, locations := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+id))
+	var holders, others []*cluster.Node
+	for _, server := range s.VolumeServers {
+		if strings.Contains(locations, server.Address) {
+			holders = append(holders, server)
+		} else {
+			others = append(others, server)
+		}
+	}
+	s.VolumeServers = slices.Insert(others, 2, holders...)
 	s.restartWithout(4)
 	s.waitForProblem("Unconfirmed history")
 	s.drainLostServers(s.VolumeServers[:4])
 	s.saveFiles(1)
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "smalti admin accept-loss")
 	volume, _, _ := strings.Cut(id, ",")
 	s.acceptLoss(volume)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)

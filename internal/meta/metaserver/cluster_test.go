@@ -89,11 +89,15 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 	return c
 }
 
-// newPeerDialer connects the addresses of all fake volume servers to one that serves PersistAllTombstones.
+// newPeerDialer connects the addresses of all fake volume servers to one that serves PersistAllTombstones and ConfirmReplica.
 func newPeerDialer(t *testing.T) rpc.Dialer {
 	procedures := rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
 	protocol.PersistAllTombstones.Handle(procedures, func(context.Context, *protocol.GetFileStatesRequest) (*protocol.Empty, error) {
 		return new(protocol.Empty), nil
+	})
+	// A stall of the nodes can count as a restart of the majority, after which each volume needs confirmations.
+	protocol.ConfirmReplica.Handle(procedures, func(context.Context, *protocol.ConfirmRequest) (*protocol.ConfirmResponse, error) {
+		return new(protocol.ConfirmResponse), nil
 	})
 	server := httptest.NewServer(procedures)
 	t.Cleanup(server.Close)
@@ -218,7 +222,10 @@ func (c *testCluster) sendOnce(nodeIndex int, method, path string) (reply testRe
 func (c *testCluster) send(nodeIndex int, method, path string) (reply testReply) {
 	c.t.Helper()
 	c.waitUntil(path+" is answered", func() bool {
-		reply = c.sendOnce(nodeIndex, method, path)
+		previousError := reply.Error
+		if reply = c.sendOnce(nodeIndex, method, path); reply.Error != previousError {
+			c.t.Logf("%s %s: %d %s", method, path, reply.Status, reply.Error)
+		}
 		return reply.Status != http.StatusServiceUnavailable
 	})
 	return reply
