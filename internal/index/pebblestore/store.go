@@ -35,6 +35,9 @@ var errClosed = errors.New("index store is closed")
 // noWriteStall disables Pebble's write stalls, which no error or context ends. waitForCompactions replaces them.
 const noWriteStall = 1 << 20
 
+// maxOpenTables covers the tables of 4 billion names. Pebble's default is 1,000.
+const maxOpenTables = 16 << 10
+
 // Config describes a store.
 type Config struct {
 	FS        vfs.FS
@@ -86,6 +89,7 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                cmp.Or(config.MemtableBytes, 16<<20),
 		CacheSize:                   cmp.Or(config.CacheBytes, 256<<20),
+		MaxOpenFiles:                maxOpenTables,
 		MemTableStopWritesThreshold: noWriteStall,
 		L0StopWritesThreshold:       noWriteStall,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 4 },
