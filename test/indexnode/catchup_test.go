@@ -18,6 +18,7 @@ func TestOutdatedNodeCopiesCheckpointWhileItRuns(t *testing.T) {
 	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
 		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
 		s.isolateHost(h)
+		time.Sleep(4 * time.Second) // Until a connection attempt times out, its queue can still deliver the missed slots.
 		s.waitUntilTrimmed(h)
 		s.network.RestoreLinks()
 		waitUntil(t, "a checkpoint is copied", func() bool { return h.node.GetStatus().CopiedCheckpointCount == 1 })
