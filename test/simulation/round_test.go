@@ -154,11 +154,11 @@ func (s *simulation) waitUntilResolved(check func() error) {
 		if s.round.severity == disaster && now > remedyTime {
 			appliedCount := len(s.round.appliedRemedies)
 			if s.applyRemedy(err.Error()); len(s.round.appliedRemedies) > appliedCount {
-				startTime = now
+				startTime = harness.GetElapsed()
 			}
 			remedyTime = harness.GetElapsed() + operatorDelay
 		}
-		s.sleep(time.Second + (now-startTime)/8)
+		s.sleep(time.Second + (harness.GetElapsed()-startTime)/8)
 	}
 }
 

@@ -56,6 +56,7 @@ func (m *Manager) runCatalogChecks(ctx context.Context, d *disk) {
 		if includesFormer {
 			m.addFormerVolumes(d, stores)
 		}
+		m.addIncompleteVolumes(d, stores)
 		delay = erasureRetryInterval
 		if err := m.checkVolumes(ctx, d, stores, formerCheckTime.IsZero()); err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("compare the catalog with the metadata", "disk", d.Directory(), "error", err)
@@ -85,6 +86,20 @@ func (m *Manager) addFormerVolumes(d *disk, stores map[uint32][]*storage.Replica
 		id := entry.Volume.Id
 		isFinal := entry.Volume.IsDropped() && entry.RecoveryCount == m.witness.GetRecoveryCount()
 		if open := m.Get(id); !isFinal && stores[id] == nil && (open == nil || open.disk != d) {
+			stores[id] = nil
+		}
+	}
+}
+
+// addIncompleteVolumes adds a key to stores for each volume with MayLackFiles of which d has uncommitted files.
+// The status reports those until the catalog has the waiver, and a retired replica gets no feed.
+func (m *Manager) addIncompleteVolumes(d *disk, stores map[uint32][]*storage.ReplicaStore) {
+	m.uncommitted.mutex.Lock()
+	kept := slices.Collect(maps.Keys(m.uncommitted.sizes))
+	m.uncommitted.mutex.Unlock()
+	for _, store := range kept {
+		id := store.ID().Volume
+		if open := m.Get(id); store.Disk() == d.Disk && stores[id] == nil && (open == nil || open.disk != d) && d.catalog.GetVolume(id).GetMayLackFiles() {
 			stores[id] = nil
 		}
 	}
