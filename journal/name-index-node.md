@@ -36,7 +36,8 @@ Other jobs kept the 32 cores at a load average of 70 to 120, so the latencies sa
   The adapter now syncs the directory after creating either.
 - **That a linearizability check under random faults covers the read path.** Of seven mutations, two failed no test that targeted them: a read that skips `WaitSlots`, and a snapshot installed without a journal sync.
   The first needs a one-way cut between two nodes. Small segments hid the second, since each full one is synced. Both now fail a test.
-- **That a short partition makes a node outdated.** Connections and their queues delivered the missed messages afterwards.
+- **That a partition makes a node outdated.** In 8 of 60 runs it caught up without a checkpoint, although every journal was trimmed. A longer partition did not prevent that; restarting the peers did, in 100 runs.
+  So their memory held the missed slots. Where is not established.
 
 ## Open
 

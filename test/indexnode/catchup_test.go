@@ -18,10 +18,16 @@ func TestOutdatedNodeCopiesCheckpointWhileItRuns(t *testing.T) {
 	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
 		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
 		s.isolateHost(h)
-		time.Sleep(4 * time.Second) // Until a connection attempt times out, its queue can still deliver the missed slots.
 		s.waitUntilTrimmed(h)
+		for _, other := range s.hosts[1:] { // Afterwards no peer has the missed slots in memory.
+			other.crashNode(vfs.KeepUnsynced)
+			other.startNode()
+			other.waitForPhase(indexrpc.NodeStatus_SERVING)
+		}
 		s.network.RestoreLinks()
-		waitUntil(t, "a checkpoint is copied", func() bool { return h.node.GetStatus().CopiedCheckpointCount == 1 })
+		sequence := s.hosts[1].node.GetStatus().AppliedSequence
+		waitUntil(t, "the node has caught up", func() bool { return h.node.GetStatus().AppliedSequence >= sequence })
+		require.EqualValues(t, 1, h.node.GetStatus().CopiedCheckpointCount)
 		h.waitForPhase(indexrpc.NodeStatus_SERVING)
 		w.stopAndVerify()
 		require.Less(t, w.takeMaxLatency(), timeouts.Promised)
