@@ -28,6 +28,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [erasure](erasure.md) | When an uncommitted or replaced copy may be erased |
 | [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
 | [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
+| [importer](importer.md) | `smalti import`: merging replicas, chunked files, its bandwidth, and the move of a million files |
 | [replica-sets](replica-sets.md) | Roles and quorums in one pure package, and the proof that they intersect |
 
 ## Refusing instead of guessing
@@ -42,7 +43,15 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [import-conflicts](import-conflicts.md) | Keys on which SeaweedFS's replicas differ |
 | [migration](migration.md) | Serving only from cluster version 3 on |
 | [safe-defaults](safe-defaults.md) | Orphan lists, caching, batch signatures and hosts |
-| [importer](importer.md) | `smalti import`: merging replicas, chunked files, its bandwidth, and the move of a million files |
+
+## The name index
+
+The binary does not use it yet.
+
+| Entry | Subject |
+|---|---|
+| [name-index-state](name-index-state.md) | The state machine of buckets, names and uploads |
+| [name-index-node](name-index-node.md) | A second replicated log, with its rows in Pebble |
 
 ## Uploads and reads
 
@@ -118,6 +127,10 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 |---|---|
 | [outside-check](outside-check.md) | Checking the promises from outside, under rounds of random faults |
 | [overlapping-faults](overlapping-faults.md) | The same on a deployed site, with overlapping faults and a scan of the disks |
+| [release-checks](release-checks.md) | The seeds and verdicts of those checks for each release |
+| [whole-system-simulation](whole-system-simulation.md) | A deterministic simulation of all nodes, clients and commands |
+| [reintroduced-bugs](reintroduced-bugs.md) | Whether that simulation finds fixed bugs that are put back |
+| [weakened-tests](weakened-tests.md) | A review of the tests that were loosened before 0.2.0 |
 | [review-design](review-design.md) | Package boundaries, duplicated logic and unsafe defaults |
 | [package-layout](package-layout.md) | Groups of packages, and the check of their imports |
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
