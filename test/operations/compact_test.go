@@ -27,27 +27,35 @@ func startWithSmallFile(t *testing.T, serverCount int) (c *cluster.Cluster, id f
 		URL  string
 		FIDs []string
 	}](t, []byte(reply))
-	for index, content := range []string{deletedContent, strings.Repeat("live", 10_000)} {
+	liveContent := strings.Repeat("live", 10_000)
+	for index, content := range []string{deletedContent, liveContent} {
 		status, reply := cluster.SendRequest("PUT", "http://"+batch.URL+"/"+batch.FIDs[index], nil, content)
 		require.Equal(t, 201, status, reply)
 	}
-	cluster.WaitUntil(t, waitTimeout, "three replicas have the file", func() bool { return countDeletedCopies(t, c) >= 3 })
+	cluster.WaitUntil(t, waitTimeout, "three replicas have both files", func() bool {
+		return countCopies(t, c, deletedContent) >= 3 && countCopies(t, c, liveContent[:1000]) >= 3
+	})
 	id, err := fileid.Parse(batch.FIDs[0])
 	require.NoError(t, err)
 	return c, id, c.FindNode(batch.URL)
 }
 
-// countDeletedCopies returns the number of files of the volume servers that contain deletedContent.
-func countDeletedCopies(t *testing.T, c *cluster.Cluster) (fileCount int) {
+func countDeletedCopies(t *testing.T, c *cluster.Cluster) int {
+	return countCopies(t, c, deletedContent)
+}
+
+// countCopies returns the number of volume servers that have text in any file.
+func countCopies(t *testing.T, c *cluster.Cluster, text string) (serverCount int) {
 	for _, server := range c.VolumeServers {
 		require.NoError(t, filepath.WalkDir(server.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(deletedContent)) { // Directories and removed files have none.
-				fileCount++
+			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) { // Directories and removed files have none.
+				serverCount++
+				return fs.SkipAll
 			}
 			return nil
 		}))
 	}
-	return fileCount
+	return serverCount
 }
 
 func requireCompleteCompaction(t *testing.T, c *cluster.Cluster, arguments ...string) {
