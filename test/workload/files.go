@@ -30,7 +30,8 @@ type file struct {
 	otherContent content
 	isDeleting   atomic.Bool
 	// awaitsDelete is set if the last read over HTTP got a 503 with deleteRemedy.
-	awaitsDelete atomic.Bool
+	awaitsDelete     atomic.Bool
+	cookieProbeCount atomic.Uint64
 }
 
 func (f *file) newOperation(kind history.Kind) history.Operation {

@@ -130,15 +130,15 @@ func (s *scenario) probeCookie() {
 	if f.isDeleting.Load() { // SeaweedFS does not check the cookie of a deleted file
 		return
 	}
-	prefix, lastDigit := f.id[:len(f.id)-1], "0"
-	if strings.HasSuffix(f.id, lastDigit) {
-		lastDigit = "1"
-	}
+	// Each probe has another cookie, since a repeat of a delete that a suspended import has recorded gets 202.
+	cookieIndex := len(f.id) - cookieDigitCount
+	cookie, _ := strconv.ParseUint(f.id[cookieIndex:], 16, 32)
+	wrongID := fmt.Sprintf("%s%08x", f.id[:cookieIndex], cookie^f.cookieProbeCount.Add(1))
 	_, isImported := s.importTimes.Load(f.volume)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		s.http.send(s.pickAddress(s.findReplicas(f)), exchange{
 			operation: history.Operation{Kind: history.ProbeAccess},
-			method:    method, path: "/" + prefix + lastDigit, outcomes: accessOutcomes,
+			method:    method, path: "/" + wrongID, outcomes: accessOutcomes,
 			parseSuccess: func(operation *history.Operation, _ *http.Response, _ []byte) error {
 				// A suspended import cannot check the cookie. It records the delete for that cookie only.
 				if method == http.MethodDelete && !isImported && operation.Start < time.Duration(s.suspensionEnd.Load()) {
