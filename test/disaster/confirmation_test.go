@@ -3,6 +3,7 @@ package disaster
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +27,20 @@ func (s *site) moveServerWithoutReplica(id string, newIndex int) {
 	s.VolumeServers[newIndex], s.VolumeServers[index] = s.VolumeServers[index], s.VolumeServers[newIndex]
 }
 
+// waitForReplica waits until server has a replica of any volume. The first volumes may precede its registration.
+func (s *site) waitForReplica(server *cluster.Node) {
+	const maxVolumeID = 32
+	cluster.WaitUntil(s.t, waitTimeout, server.Name()+" has a replica", func() bool {
+		for volumeID := 1; volumeID <= maxVolumeID; volumeID++ {
+			status, locations := cluster.SendRequest(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?volumeId="+strconv.Itoa(volumeID)), nil, "")
+			if status == http.StatusOK && strings.Contains(locations, server.Address) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func TestClusterResumesWithHalfOfItsServers(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4})
 	id := s.saveFiles(1)[0]
@@ -38,6 +53,7 @@ func TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4})
 	id := s.saveFiles(1)[0]
 	s.moveServerWithoutReplica(id, 2)
+	s.waitForReplica(s.VolumeServers[2]) // Only servers with a replica count toward the half that confirms the history.
 	s.restartWithout(2)
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "fewer than 2 replicas have confirmed")
 	s.waitForRefusal(s.VolumeServers[3], "/"+id, "fewer than 2 replicas have confirmed")

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -48,6 +49,20 @@ func (s *site) waitForStatus(url string, expected int) {
 	})
 }
 
+// createVolumesUpTo makes a new cluster create lastVolume. The order of the registrations decides whether
+// it creates more than minWritableCount volumes by itself, and it replaces each one that is sealed.
+func (s *site) createVolumesUpTo(lastVolume string) {
+	const minWritableCount = 8
+	lastID, err := strconv.Atoi(lastVolume)
+	require.NoError(s.t, err)
+	for volumeID := 1; volumeID <= lastID-minWritableCount; volumeID++ {
+		volume := strconv.Itoa(volumeID)
+		s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?volumeId="+volume), http.StatusOK)
+		s.RunCommand("admin", "seal", volume, "--immediate")
+	}
+	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?volumeId="+lastVolume), http.StatusOK)
+}
+
 func TestDropInADivergedHistoryErasesNoFile(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 6})
 	witnesses, others := s.VolumeServers[:3], s.VolumeServers[3:]
@@ -63,7 +78,7 @@ func TestDropInADivergedHistoryErasesNoFile(t *testing.T) {
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
 	cluster.Restart(others...)
 	volume, _, _ := strings.Cut(ids[0], ",")
-	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?volumeId="+volume), http.StatusOK)
+	s.createVolumesUpTo(volume)
 	s.dropVolumes(ids)
 	cluster.WaitUntilReady(others...)
 
