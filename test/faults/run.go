@@ -149,6 +149,7 @@ func (r *Run) BeginFault(kind string, nodes ...*cluster.Node) *Fault {
 
 // BeginOutage declares a fault during which no node has to serve.
 func (r *Run) BeginOutage(kind string) *Fault {
+	r.AllowUndecidedFiles()
 	f := r.BeginFault(kind)
 	f.nodes, f.entry.Outage = r.Cluster.Nodes(), true
 	f.publish()

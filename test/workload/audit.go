@@ -27,6 +27,10 @@ const (
 // itself fails only if some replica gives no definite answer.
 func (w *Workload) Audit() error { return w.auditFiles(func(*file) bool { return true }) }
 
+// AllowUndecidedFiles lets later audits delete an unsaved id whose 503 only a delete ends.
+// Without an outage, such a 503 fails the audit.
+func (w *Workload) AllowUndecidedFiles() { w.allowsUndecidedFiles.Store(true) }
+
 // AuditIDs is Audit for the files with the volumes and keys of ids.
 func (w *Workload) AuditIDs(ids []string) error {
 	isListed := map[[2]uint64]bool{}
@@ -86,7 +90,7 @@ func (s *scenario) auditFile(f *file) error {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s gave no definite answer for %s in %v", address, f.id, auditTimeout)
 			}
-			if f.awaitsDelete.Load() && !f.isDeleting.Load() {
+			if s.allowsUndecidedFiles.Load() && f.awaitsDelete.Load() && !f.isDeleting.Load() {
 				s.deleteUndecidedFile(address, f, start)
 			}
 			time.Sleep(auditRetryInterval)

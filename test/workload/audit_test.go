@@ -39,10 +39,32 @@ func TestAuditReportsASavedFileThatAwaitsADeleteAsLost(t *testing.T) {
 		upload.Outcome, upload.Content, upload.Start, upload.End = uploadOutcome, 1, w.Recorder.Now(), w.Recorder.Now()
 		w.Recorder.Record(upload, "")
 
+		w.AllowUndecidedFiles()
 		require.NoError(t, s.auditFile(f))
 		report, err := monitor.Finish()
 		require.NoError(t, err)
 		require.NoError(t, w.Close())
 		require.ElementsMatch(t, expected, report.ListSafetyViolations(), "%v", report)
 	}
+}
+
+func TestAuditDeletesNoUndecidedFileByDefault(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) > 2 {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, deleteRemedy, http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(server.Close)
+	addresses := []string{server.Listener.Addr().String()}
+	w, err := New(Config{MetadataAddresses: addresses, VolumeAddresses: addresses})
+	require.NoError(t, err)
+	s, f := w.newScenario(), &file{volume: 1, key: 1}
+	s.files.setReplicas(f.volume, addresses)
+	require.NoError(t, s.auditFile(f))
+	require.NoError(t, w.Close())
+	require.False(t, f.isDeleting.Load())
 }

@@ -97,6 +97,8 @@ type Workload struct {
 	importTimes sync.Map
 	// suspensionEnd is the time on the Recorder at which the import was last resumed.
 	suspensionEnd atomic.Int64
+	// allowsUndecidedFiles is set by AllowUndecidedFiles.
+	allowsUndecidedFiles atomic.Bool
 }
 
 // New returns an idle workload, which the caller must close.
