@@ -22,6 +22,8 @@ type fileSet struct {
 	files        []*file
 	filesByKey   map[fileKey]*file // nil for a file that trimFiles has removed.
 	contentCount uint64
+	// mayHaveLostCopies is set from the first round on whose faults may destroy synced data.
+	mayHaveLostCopies bool
 }
 
 // fileKey omits an id's signature, which would hide that a key was issued twice.

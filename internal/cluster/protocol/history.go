@@ -36,6 +36,11 @@ func (x *GetFileStatesRequest) SetSeenHistory(positions []*history.Position) {
 }
 
 // SetSeenHistory implements WitnessRequest.
+func (x *ClearVoterRequest) SetSeenHistory(positions []*history.Position) {
+	x.SeenHistory = positions
+}
+
+// SetSeenHistory implements WitnessRequest.
 func (x *DeleteRequest) SetSeenHistory(positions []*history.Position) { x.SeenHistory = positions }
 
 // SetSeenHistory implements WitnessRequest.

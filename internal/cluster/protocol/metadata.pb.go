@@ -2951,6 +2951,76 @@ func (x *ConfirmResponse) GetIsUnacknowledged() bool {
 	return false
 }
 
+type ClearVoterRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volume  uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Replica uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The keys of all uncommitted copies of the replica; at most MaxRetainedKeyCount.
+	RetainedKeys []uint32 `protobuf:"varint,3,rep,packed,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearVoterRequest) Reset() {
+	*x = ClearVoterRequest{}
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearVoterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearVoterRequest) ProtoMessage() {}
+
+func (x *ClearVoterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearVoterRequest.ProtoReflect.Descriptor instead.
+func (*ClearVoterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ClearVoterRequest) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ClearVoterRequest) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ClearVoterRequest) GetRetainedKeys() []uint32 {
+	if x != nil {
+		return x.RetainedKeys
+	}
+	return nil
+}
+
+func (x *ClearVoterRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 // MembersResponse has the current addresses of the metadata nodes.
 type MembersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2963,7 +3033,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3045,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3058,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MembersResponse) GetMembers() []string {
@@ -3013,7 +3083,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3095,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3108,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
@@ -3283,7 +3353,12 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"mayBeSaved\x12\x1f\n" +
 	"\vlacks_proof\x18\x02 \x01(\bR\n" +
 	"lacksProof\x12+\n" +
-	"\x11is_unacknowledged\x18\x03 \x01(\bR\x10isUnacknowledged\"T\n" +
+	"\x11is_unacknowledged\x18\x03 \x01(\bR\x10isUnacknowledged\"\xa7\x01\n" +
+	"\x11ClearVoterRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12#\n" +
+	"\rretained_keys\x18\x03 \x03(\rR\fretainedKeys\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"T\n" +
 	"\x0fMembersResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\a\n" +
@@ -3318,7 +3393,7 @@ func file_internal_cluster_protocol_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_cluster_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(DiskHealth)(0),               // 0: smalti.protocol.DiskHealth
 	(VolumeState)(0),              // 1: smalti.protocol.VolumeState
@@ -3355,15 +3430,16 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
 	(*ConfirmRequest)(nil),        // 33: smalti.protocol.ConfirmRequest
 	(*ConfirmResponse)(nil),       // 34: smalti.protocol.ConfirmResponse
-	(*MembersResponse)(nil),       // 35: smalti.protocol.MembersResponse
-	(*Empty)(nil),                 // 36: smalti.protocol.Empty
-	(*DiskOffer)(nil),             // 37: smalti.protocol.DiskOffer
-	(*history.Position)(nil),      // 38: smalti.history.Position
-	(*DiskGrant)(nil),             // 39: smalti.protocol.DiskGrant
-	(*DiskInUse)(nil),             // 40: smalti.protocol.DiskInUse
-	(*FencedDisk)(nil),            // 41: smalti.protocol.FencedDisk
-	(*ImportState)(nil),           // 42: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 43: smalti.protocol.ImportSettings
+	(*ClearVoterRequest)(nil),     // 35: smalti.protocol.ClearVoterRequest
+	(*MembersResponse)(nil),       // 36: smalti.protocol.MembersResponse
+	(*Empty)(nil),                 // 37: smalti.protocol.Empty
+	(*DiskOffer)(nil),             // 38: smalti.protocol.DiskOffer
+	(*history.Position)(nil),      // 39: smalti.history.Position
+	(*DiskGrant)(nil),             // 40: smalti.protocol.DiskGrant
+	(*DiskInUse)(nil),             // 41: smalti.protocol.DiskInUse
+	(*FencedDisk)(nil),            // 42: smalti.protocol.FencedDisk
+	(*ImportState)(nil),           // 43: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 44: smalti.protocol.ImportSettings
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3371,49 +3447,50 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
 	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
 	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	37, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
-	38, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
-	39, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
-	40, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
-	41, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
-	38, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	38, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
+	39, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	40, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
+	41, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
+	42, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
+	39, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
 	0,  // 11: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
 	1,  // 12: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
 	13, // 13: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	42, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	43, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	43, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	44, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
 	3,  // 16: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	38, // 17: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	39, // 17: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
 	12, // 18: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	38, // 19: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	38, // 20: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	39, // 19: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	39, // 20: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 21: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	38, // 22: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	39, // 22: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
 	11, // 23: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
 	19, // 24: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	38, // 25: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	39, // 25: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
 	15, // 26: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	43, // 27: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	38, // 28: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	44, // 27: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	39, // 28: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
 	2,  // 29: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	38, // 30: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	38, // 31: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	39, // 30: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	39, // 31: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
 	26, // 32: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	38, // 33: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	39, // 33: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
 	27, // 34: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	38, // 35: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	39, // 35: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
 	30, // 36: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
 	2,  // 37: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
 	13, // 38: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
 	13, // 39: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	38, // 40: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	39, // 40: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 41: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
 	27, // 42: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 43: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3431,7 +3508,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_metadata_proto_rawDesc), len(file_internal_cluster_protocol_metadata_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,8 @@ func (a Answer) Refusal(volume uint32) error {
 			"delete it with smalti rm, or serve it with smalti admin recover --declare-loss, and then %s %d", WaiverCommand, volume)
 	case RefuseUncommitted:
 		cause = "replicas may have this file, and the metadata nodes may have lost its commit in their restart; " +
-			"the replicas repeat the upload until the volume is sealed; after that, smalti admin recover includes the file, and smalti rm deletes it"
+			"the replicas repeat the upload until the volume is sealed; after that, smalti admin recover includes the file, and smalti rm deletes it; " +
+			"during an upgrade, removed replicas can deny the file only after smalti admin finalize"
 	}
 	return rpc.Errorf(rpc.Unavailable, "%s; %s", cause, DescribeWaiver(volume))
 }

@@ -79,7 +79,10 @@ func (s *Service) ConfirmVolume(ctx context.Context, deadline time.Time, id uint
 		response     *protocol.ConfirmResponse
 		err          error
 	}
-	answers := replicaAnswers{volume: status.Volume, hasConfirmed: make([]bool, len(status.Replicas)), voters: status.ListReportedEvidence()}
+	answers := replicaAnswers{volume: status.Volume, hasConfirmed: make([]bool, len(status.Replicas))}
+	if key != nil {
+		answers.voters = status.ListReportedKeyEvidence(*key)
+	}
 	results, pendingCount := make(chan result, len(status.Replicas)), 0
 	for index, replica := range status.Replicas {
 		request := &protocol.ConfirmRequest{Volume: id, Replica: replica.ID, RestartCount: restart.GetCount()}

@@ -100,7 +100,7 @@ const (
 	// From cluster version 4 on: an operator's waiver. It sets is_waived of the volume and of waived_replicas,
 	// clears may_lack_files, and counts every removed initial voter as cleared.
 	VolumeChange_ACCEPT_LOSS VolumeChange_Action = 9
-	// From cluster version 4 on: replica, a removed initial voter, has no uncommitted copy.
+	// From cluster version 4 on: replica, a removed initial voter, has no uncommitted copy except of retained_keys.
 	VolumeChange_CLEAR_VOTER VolumeChange_Action = 10
 )
 
@@ -1274,8 +1274,10 @@ type VolumeChange struct {
 	KeepsUncommitted bool `protobuf:"varint,13,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	// With ACCEPT_LOSS: the replicas whose disks are declared lost.
 	WaivedReplicas []uint32 `protobuf:"varint,14,rep,packed,name=waived_replicas,json=waivedReplicas,proto3" json:"waived_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With CLEAR_VOTER: the keys of which replica keeps uncommitted copies.
+	RetainedKeys  []uint32 `protobuf:"varint,15,rep,packed,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeChange) Reset() {
@@ -1360,6 +1362,13 @@ func (x *VolumeChange) GetKeepsUncommitted() bool {
 func (x *VolumeChange) GetWaivedReplicas() []uint32 {
 	if x != nil {
 		return x.WaivedReplicas
+	}
+	return nil
+}
+
+func (x *VolumeChange) GetRetainedKeys() []uint32 {
+	if x != nil {
+		return x.RetainedKeys
 	}
 	return nil
 }
@@ -1830,7 +1839,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\x80\x04\n" +
+	"\x1c_expected_started_move_count\"\xa5\x04\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1840,7 +1849,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
 	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\x12'\n" +
-	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\"\xc0\x01\n" +
+	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\x12#\n" +
+	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\"\xc0\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +

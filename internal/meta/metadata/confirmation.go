@@ -90,3 +90,15 @@ func (v *VolumeStatus) ListReportedEvidence() (voters [replicaset.VoterCount]rea
 	}
 	return voters
 }
+
+// ListReportedKeyEvidence is ListReportedEvidence for one key, which a removed voter lacks unless its RetainedKeys have it.
+func (v *VolumeStatus) ListReportedKeyEvidence(key uint32) [replicaset.VoterCount]readstate.Evidence {
+	voters := v.ListReportedEvidence()
+	for index := range voters {
+		keys, isReported := v.RetainedKeys[uint32(index+1)]
+		if _, isRetained := slices.BinarySearch(keys, key); isReported && !isRetained {
+			voters[index].Copy = readstate.CopyAbsent
+		}
+	}
+	return voters
+}

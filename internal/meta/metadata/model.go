@@ -55,6 +55,9 @@ type Volume struct {
 	// ClearedVoters has bit i set if the initial voter with id i was removed, and has reported having no
 	// uncommitted copy or was waived. It is 0 below cluster version 4.
 	ClearedVoters uint32
+	// RetainedKeys has, by replica id, the sorted keys of the uncommitted copies that a removed initial voter has
+	// reported. It has no entry for a voter in ClearedVoters, and is nil if it has none.
+	RetainedKeys map[uint32][]uint32
 	// UnconfirmedKeys is sorted; see protocol.FileRecord.Candidates.
 	UnconfirmedKeys []uint32
 	// SizeLimitBytes is the size at which the volume is drained.

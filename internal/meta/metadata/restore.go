@@ -232,6 +232,9 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 		IsWaived: record.IsWaived, ClearedVoters: record.ClearedVoters,
 	}
+	for _, retained := range record.RetainedKeys {
+		volume.clearVoter(retained.Replica, retained.Keys)
+	}
 	if record.Import != nil {
 		// The record aliases the buffer of the snapshot.
 		volume.Import = proto.CloneOf(record.Import)

@@ -1141,9 +1141,10 @@ type OrderedVolumeRecord struct {
 	Import           *protocol.ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	// These two are set from cluster version 4 on.
-	IsWaived      bool   `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
-	ClearedVoters uint32 `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
+	// These three are set from cluster version 4 on.
+	IsWaived      bool                  `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	ClearedVoters uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
+	RetainedKeys  []*RetainedKeysRecord `protobuf:"bytes,19,rep,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1298,66 @@ func (x *OrderedVolumeRecord) GetClearedVoters() uint32 {
 	return 0
 }
 
+func (x *OrderedVolumeRecord) GetRetainedKeys() []*RetainedKeysRecord {
+	if x != nil {
+		return x.RetainedKeys
+	}
+	return nil
+}
+
+// RetainedKeysRecord has the sorted keys of which a removed initial voter keeps uncommitted copies.
+type RetainedKeysRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Keys          []uint32               `protobuf:"varint,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedKeysRecord) Reset() {
+	*x = RetainedKeysRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedKeysRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedKeysRecord) ProtoMessage() {}
+
+func (x *RetainedKeysRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedKeysRecord.ProtoReflect.Descriptor instead.
+func (*RetainedKeysRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetainedKeysRecord) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *RetainedKeysRecord) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ReplicaRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1313,7 +1374,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1386,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1399,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -1401,7 +1462,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1474,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1487,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -1470,7 +1531,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1543,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1556,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1677,7 +1738,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xaa\x05\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf4\x05\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1696,7 +1757,11 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12\x1b\n" +
 	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12%\n" +
-	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\"\xc8\x01\n" +
+	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\x12H\n" +
+	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\"B\n" +
+	"\x12RetainedKeysRecord\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xc8\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -1748,7 +1813,7 @@ func file_internal_meta_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(MigrationRecord)(0),              // 0: smalti.metadata.MigrationRecord
 	(DiskAdmission)(0),                // 1: smalti.metadata.DiskAdmission
@@ -1766,42 +1831,44 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*FilesRecord)(nil),               // 13: smalti.metadata.FilesRecord
 	(*TombstonesRecord)(nil),          // 14: smalti.metadata.TombstonesRecord
 	(*OrderedVolumeRecord)(nil),       // 15: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 16: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 17: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 18: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 19: smalti.protocol.ImportSettings
-	(*protocol.ListedServer)(nil),     // 20: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 21: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 22: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 23: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 24: smalti.protocol.ImportState
+	(*RetainedKeysRecord)(nil),        // 16: smalti.metadata.RetainedKeysRecord
+	(*ReplicaRecord)(nil),             // 17: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 18: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 19: smalti.metadata.ReportRecord
+	(*protocol.ImportSettings)(nil),   // 20: smalti.protocol.ImportSettings
+	(*protocol.ListedServer)(nil),     // 21: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 22: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 23: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 24: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 25: smalti.protocol.ImportState
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	19, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	20, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
 	7,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
 	6,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
 	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	20, // 7: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	21, // 7: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
 	2,  // 8: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
 	10, // 9: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	21, // 10: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	22, // 10: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
 	11, // 11: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
 	1,  // 12: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
 	15, // 13: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	18, // 14: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	17, // 15: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	22, // 16: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	23, // 17: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	16, // 18: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	24, // 19: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 14: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	18, // 15: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	23, // 16: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	24, // 17: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	17, // 18: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	25, // 19: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	16, // 20: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -1815,7 +1882,7 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_snapshot_proto_rawDesc), len(file_internal_meta_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

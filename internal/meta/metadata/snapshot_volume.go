@@ -107,6 +107,11 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
 		IsWaived: volume.IsWaived, ClearedVoters: volume.ClearedVoters,
 	}
+	for _, id := range volume.ListUnclearedVoters() {
+		if keys := volume.RetainedKeys[id]; keys != nil {
+			e.ordered.RetainedKeys = append(e.ordered.RetainedKeys, &RetainedKeysRecord{Replica: id, Keys: keys})
+		}
+	}
 	for _, replica := range volume.Replicas {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{
 			Id: replica.ID, Server: replica.Server, Disk: replica.Disk,

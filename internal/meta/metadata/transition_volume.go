@@ -140,7 +140,7 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		t.withdraw(Withdrawal_DROP, volume.ID, 0)
 		volume = nil
 	case VolumeChange_CLEAR_VOTER:
-		volume.ClearedVoters |= 1 << change.Replica
+		volume.clearVoter(change.Replica, change.RetainedKeys)
 	case VolumeChange_ACCEPT_LOSS:
 		volume.acceptLoss(change.WaivedReplicas)
 	default:

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -10,10 +11,23 @@ import (
 func (v *Volume) acceptLoss(waivedReplicas []uint32) {
 	v.IsWaived, v.MayLackFiles = true, false
 	for _, id := range v.ListUnclearedVoters() {
-		v.ClearedVoters |= 1 << id
+		v.clearVoter(id, nil)
 	}
 	for index, replica := range v.Replicas {
 		v.Replicas[index].IsWaived = replica.IsWaived || slices.Contains(waivedReplicas, replica.ID)
+	}
+}
+
+// clearVoter applies VolumeChange_CLEAR_VOTER to a volume that is not published yet.
+func (v *Volume) clearVoter(replicaID uint32, retainedKeys []uint32) {
+	v.RetainedKeys = maps.Collect(maps.All(v.RetainedKeys)) // The published volume shares the previous map.
+	if len(retainedKeys) > 0 {
+		v.RetainedKeys[replicaID] = slices.Sorted(slices.Values(retainedKeys))
+		return
+	}
+	v.ClearedVoters |= 1 << replicaID
+	if delete(v.RetainedKeys, replicaID); len(v.RetainedKeys) == 0 {
+		v.RetainedKeys = nil
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
@@ -42,4 +43,25 @@ func TestWaiverExcusesOnlyItsReplicasAndOutlastsASnapshot(t *testing.T) {
 	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
 	snapshot.restore(t, restored).Install(c.Index(), maps.All(map[uint64][]byte{}))
 	require.Equal(t, c.Volume(1), restored.Volume(1))
+}
+
+func TestRetainedKeysDenyOnlyOtherKeysAndOutlastASnapshot(t *testing.T) {
+	c := moveFirstReplica(t, version.Cluster3)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster4), CheckedIndex: c.Index()}))
+	require.NoError(t, c.TryChange(1, &metadata.VolumeChange{Action: metadata.VolumeChange_CLEAR_VOTER, Replica: 1, RetainedKeys: []uint32{3, 1}}))
+	status, _ := c.GetVolumeStatus(1)
+	require.Equal(t, readstate.CopyUnknown, status.ListReportedEvidence()[0].Copy)
+	for key, expected := range []readstate.Copy{readstate.CopyAbsent, readstate.CopyUnknown, readstate.CopyAbsent, readstate.CopyUnknown} {
+		require.Equal(t, expected, status.ListReportedKeyEvidence(uint32(key))[0].Copy)
+	}
+
+	snapshot, restored := make(records), metadata.New(metadatatest.Window)
+	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
+	snapshot.restore(t, restored).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.Equal(t, c.Volume(1), restored.Volume(1))
+
+	c.Change(1, metadata.VolumeChange_CLEAR_VOTER, 1)
+	require.Empty(t, c.Volume(1).ListUnclearedVoters())
+	require.Nil(t, c.Volume(1).RetainedKeys)
+	require.Len(t, status.RetainedKeys, 1, "a published volume is immutable")
 }

@@ -101,7 +101,7 @@ type metadataClient struct {
 	lookup        *metadataCall[protocol.LookupRequest, protocol.LookupResponse]
 	lookupFiles   *metadataCall[protocol.LookupFilesRequest, protocol.LookupFilesResponse]
 	getFileStates *metadataCall[protocol.GetFileStatesRequest, protocol.GetFileStatesResponse]
-	clearVoter    *metadataCall[protocol.GetFileStatesRequest, protocol.Empty]
+	clearVoter    *metadataCall[protocol.ClearVoterRequest, protocol.Empty]
 	confirmVolume *metadataCall[protocol.ConfirmRequest, protocol.ConfirmResponse]
 	reportHeld    *metadataCall[protocol.ReportHeldRequest, protocol.Empty]
 	heartbeat     *metadataCall[protocol.HeartbeatRequest, protocol.HeartbeatResponse]

@@ -22,9 +22,9 @@ func (s *Session) ConfirmVolume(ctx context.Context, volume uint32, key *uint32)
 }
 
 // ClearVoter calls protocol.ClearVoter.
-func (s *Session) ClearVoter(ctx context.Context, volume, replica uint32) error {
+func (s *Session) ClearVoter(ctx context.Context, volume, replica uint32, retainedKeys []uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	_, err := s.metadata.clearVoter.call(ctx, &protocol.GetFileStatesRequest{Volume: volume, Replica: replica})
+	_, err := s.metadata.clearVoter.call(ctx, &protocol.ClearVoterRequest{Volume: volume, Replica: replica, RetainedKeys: retainedKeys})
 	return err
 }

@@ -113,10 +113,12 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	}
 	// The emptied store shows the next recovery that this replica had no further file.
 	isEvidence := states.Volume.GetMayLackFiles() && replicaset.IsInitial(store.ID().Replica)
-	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 && !isEvidence {
-		if err := m.reportClearedVoter(d, store, states); err != nil {
-			return err
-		}
+	m.uncommitted.put(store, uncommitted)
+	isReportDeferred, err := m.reportClearedVoter(d, store, states)
+	if err != nil {
+		return err
+	}
+	if uncommitted.Count() == 0 && !isEvidence && !isReportDeferred {
 		return m.eraseStore(d, store, states)
 	}
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -41,16 +42,20 @@ func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*pro
 	return response, nil
 }
 
-// reportClearedVoter precedes the erasure of a retired store, after which nothing else could show that it had no uncommitted copy.
+// reportClearedVoter calls protocol.ClearVoter for a retired store. After its erasure nothing else could show which keys it lacked,
+// so it must be kept if isDeferred is set, which lasts until cluster version 4.
 // It reports nothing for a store that may lack copies which it once had: one with a read fault, or on an outdated disk.
-func (m *Manager) reportClearedVoter(d *disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) error {
+func (m *Manager) reportClearedVoter(d *disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) (isDeferred bool, err error) {
 	id := store.ID()
-	if !states.Volume.GetKeepsUncommitted() || !replicaset.IsInitial(id.Replica) || m.config.Version.Get() < version.Cluster4 {
-		return nil
+	if !states.Volume.GetKeepsUncommitted() || states.Volume.IsRebuilt() || !replicaset.IsInitial(id.Replica) || d.lineage.isDiverged(id.Volume) {
+		return false, nil
+	}
+	if m.config.Version.Get() < version.Cluster4 {
+		return true, nil
 	}
 	stored, _, err := store.ListAllKeys()
-	if err == nil && !d.lineage.isDiverged(id.Volume) && stored.Subtract(states.Committed).Subtract(states.Deleted).Count() == 0 {
-		return m.session.ClearVoter(m.ctx, id.Volume, id.Replica)
+	if retained := stored.Subtract(states.Committed).Subtract(states.Deleted); err == nil && retained.Count() <= protocol.MaxRetainedKeyCount {
+		return false, m.session.ClearVoter(m.ctx, id.Volume, id.Replica, slices.Collect(retained.Keys()))
 	}
-	return nil
+	return false, nil
 }
