@@ -21,7 +21,7 @@ They never rebuilt the metadata, crashed a metadata node, filled a disk or asked
 ## Speed
 
 One thread simulates about 20 s of faults in a second, or 70 s of an idle cluster of nine nodes. The first prototype reached 10, with twelve nodes. The profile is flat:
-the log takes 13%, the controllers 9% and the key pools 9%. All figures are from a machine with other load.
+the log takes 13%, the controllers 9% and the key pools 9%. A run of 24.6 simulated hours, with 87 rounds and 1,435 faults between idle periods, took 42 minutes. All figures are from a machine with other load.
 
 ## What it found
 
@@ -34,18 +34,19 @@ None of these lost a file or gave a wrong answer.
 | 3 of 100 | A delete of an imported id got the same 503 whether or not it was recorded, so an operator could not know that a waiver was safe | The errors differ |
 | 1 of 61 | A file whose two holders were lost kept its 503 after the waiver, and stalled its volume's repair. The error named no command | It names `smalti rm` |
 | 1 of 70 | A rebuild did not count a server as incomplete if no source remembered its unreadable disk | The server reports a directory without a disk |
+| 2 of about 600 | After a waiver, the status reported a retired replica's failed uploads as files that the metadata lacks, until a check every ten minutes | Such a volume is checked every 30 s |
 
-Two findings are open:
+One finding is open:
 
 - **Ids without an acknowledged upload can keep a 503 after only transient faults.** Where a failed upload left two possible copies, nobody can know better. But ids that nobody uploaded to are affected too,
   probably because a removed replica that keeps any uncommitted copy is never asked about a key. The first invariant allowed no such 503, and was relaxed: the application deletes these ids, as their error says,
   and the campaign counts them. That was 22 ids in 88 seeds. Without the exception, 4 of 92 seeds fail. Saved files have no exception.
-- **In one seed, the status kept reporting 1.9 KiB of files that the metadata lacks,** after a rebuild without two disks, a declaration and a waiver. The cause is unknown.
 
 ## Wrong guesses
 
 - **"One faulty server is within the fault model."** A server that was wiped twice in a round lost a voter, and then the learner of another voter. That is two replicas of one volume, and rightly needs a waiver. A round now wipes one volume disk.
 - **"Hashing pointers by identity removes all addresses from the schedule."** One replay in 22 differed, and other values of `GOGC` reproduced it. A `select` adds its timers to the heap in the order of their
   addresses, and each addition drew the number that breaks ties. Moving that draw to the timer's creation did not help: one of 24 still differed. A trace of all draws then showed one more in the scheduler.
-  The heap's shape decides how often a stopped timer wakes synctest's root goroutine. With no draw for a lone goroutine, 38 of 38 replays matched. Replays now use another `GOGC`.
+  The heap's shape decides how often a stopped timer wakes synctest's root goroutine. With no draw for a lone goroutine, 38 of 38 replays matched, and then 1 of the next 17 differed.
+  Both changes had treated symptoms. A `select` now sorts its channels by their creation: that seed had differed in 4 of 8 runs, and then in none of 8. Replays use another `GOGC`.
 - **A pause of a crashed process** kept its goroutines from ending, and two seeds ran until the timeout. A goroutine cannot be killed, so a crash gives the machine copies of its disks, and lets the old process shut down without a network.

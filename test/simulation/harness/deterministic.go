@@ -23,7 +23,10 @@ var runtimeEdits = []overlay.Edit{
 	{Path: "rand.go", Original: "globalRand.state.Init(*seed)", Replacement: "globalRand.state.Init([32]byte{})"},
 	insertAfter("rand.go", "func rand() uint64 {", "if getg().bubble != nil { return drawInBubble() }"),
 	{Path: "select.go", Original: "cheaprandn(", Replacement: "randn("},
-	// A select adds its timers to the heap in the order of their addresses, so the draw that breaks ties must precede that.
+	// A select adds its timers to the heap in the order of their channels' sort keys, which are addresses.
+	insertAfter("chan.go", "type hchan struct {", "serial uintptr;"),
+	insertAfter("chan.go", "c.elemtype = elem", "; channelCount++; c.serial = channelCount"),
+	insertAfter("select.go", "func (c *hchan) sortkey() uintptr {", "if true { return c.serial }"),
 	{Path: "time.go", Original: "t.rand = cheaprand()"},
 	insertAfter("time.go", "t := new(timeTimer)", "; t.rand = uint32(rand())"),
 	{Path: "alg.go", Original: "useAeshash = true", Replacement: "hashkey = [4]uintptr{0xa0761d6478bd642f, 0xe7037ed1a0b428db, 0x8ebc6af09c88c6e3, 0x589965cc75374cc3}"},

@@ -7,7 +7,10 @@ import (
 	"unsafe"
 )
 
-var bubbleRandomState uint64
+var (
+	bubbleRandomState uint64
+	channelCount      uintptr
+)
 
 // SeedBubble decides the order of goroutines, timers, select cases and maps, and the values of math/rand.
 func SeedBubble(seed uint64) { bubbleRandomState = seed * 0x9e3779b97f4a7c15 }
