@@ -50,6 +50,8 @@ type disk struct {
 	listingIndex uint64
 	stores       map[storage.ReplicaID]*storage.ReplicaStore // All that are not retired.
 	retired      []*storage.ReplicaStore                     // To be erased.
+
+	wakeServerListWrites async.Signal
 }
 
 // listUnverifiedVolumesLocked omits the volumes of catalog.Entry.VerifiedReplica, which holds in every copy of the disk that records it.
@@ -171,6 +173,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
 	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
+	d.wakeServerListWrites = async.NewSignal()
 	d.admission.granted = make(chan struct{})
 	d.getPosition = func() *history.Position { return d.admission.advance(m.witness.GetNewest()) }
 	d.SetTombstoneSync(func() error { return m.syncTombstones(d) })
@@ -183,7 +186,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 			return
 		}
 		for _, run := range []func(context.Context, *disk){
-			m.runCreation, m.runErasure, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks,
+			m.runCreation, m.runErasure, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
 		} {
 			m.workers.Go(func() { run(ctx, d) })
 		}

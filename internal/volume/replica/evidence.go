@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
@@ -34,11 +33,6 @@ func (m *Manager) RegisterRecovery() {
 // lost their disks know no address. It returns node.ErrRestart after a recovery, and nil when ctx ends.
 func (m *Manager) AwaitRecovery(ctx context.Context) error {
 	m.refreshDisks() // Run may not have started.
-	ctx, cancel := context.WithCancel(ctx)
-	var updates sync.WaitGroup
-	defer updates.Wait()
-	defer cancel()
-	updates.Go(func() { m.runServerListUpdates(ctx) })
 	var previous []*history.Position
 	for async.SleepUntilTick(ctx, protocol.AnnouncementInterval) {
 		if m.witness.IsReplaced() {

@@ -49,6 +49,8 @@ type Config struct {
 
 // Manager holds the replicas of one volume server. It implements session.Inventory.
 type Manager struct {
+	serverList atomic.Pointer[protocol.ServerList]
+
 	config  Config
 	session *metaclient.Session
 	witness *history.Witness
@@ -112,6 +114,7 @@ func NewManager(config Config) *Manager {
 
 // Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
+	m.workers.Go(m.runServerListUpdates)
 	m.session.Run(ctx, m)
 	m.cancel()
 	m.workers.Wait(context.Background())

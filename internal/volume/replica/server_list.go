@@ -8,28 +8,34 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-// serverListInterval bounds the age of a disk's protocol.ServerList, and the rate of its writes.
+// serverListInterval is the interval at which a server fetches the protocol.ServerList, and repeats a failed write of it.
 const serverListInterval = 15 * async.TickInterval
 
-// runServerListUpdates keeps the newest protocol.ServerList on every registered disk.
-func (m *Manager) runServerListUpdates(ctx context.Context) {
-	var list *protocol.ServerList
-	var written map[*disk]*protocol.ServerList
-	for async.SleepUntilTick(ctx, serverListInterval) {
+// runServerListUpdates keeps m.serverList current.
+func (m *Manager) runServerListUpdates() {
+	for async.SleepUntilTick(m.ctx, serverListInterval) {
 		if m.config.Version.Get() < version.Cluster4 || !m.session.HasSyncedWithin(serverListInterval) {
 			continue
 		}
-		list = m.session.RefreshServerList(ctx, list)
-		m.mutex.RLock()
-		disks := m.listGrantedDisksLocked()
-		m.mutex.RUnlock()
-		previous := written
-		written = make(map[*disk]*protocol.ServerList, len(disks))
-		for _, d := range disks {
-			// A full disk keeps its older list until a later attempt. The disk's guard reports any other error.
-			if previous[d] == list || d.catalog.WriteServerList(list) == nil {
-				written[d] = list
-			}
+		m.serverList.Store(m.session.RefreshServerList(m.ctx, m.serverList.Load()))
+		for _, d := range m.listLoadedDisks() {
+			d.wakeServerListWrites.Notify()
+		}
+	}
+}
+
+// runServerListWrites keeps m.serverList on d. Each disk has its own writer, so that one that hangs delays nothing else.
+func (m *Manager) runServerListWrites(ctx context.Context, d *disk) {
+	var written *protocol.ServerList
+	for {
+		select {
+		case <-d.wakeServerListWrites:
+		case <-ctx.Done():
+			return
+		}
+		// A full disk keeps its older list until a later attempt. The disk's guard reports any other error.
+		if list := m.serverList.Load(); list != written && d.catalog.WriteServerList(list) == nil {
+			written = list
 		}
 	}
 }
