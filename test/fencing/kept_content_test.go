@@ -58,6 +58,9 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 
 				c.expectUnavailableUntilDeleted(id)
 				require.True(c.t, pollUntil(2*time.Minute, func() bool {
+					// The volume is dropped only if it has no other file.
+					_, err := protocol.Compact.Call(c.t.Context(), c.admin, new(protocol.CompactRequest))
+					require.NoError(c.t, err)
 					time.Sleep(5 * time.Second)
 					return c.countCopies("saved") == 0
 				}), "the deleted content is erased")

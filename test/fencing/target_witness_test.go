@@ -102,7 +102,13 @@ func TestRestoreUndoesNoDeleteThatATargetAcknowledged(t *testing.T) {
 					require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
 				}
 				if test.hasMove {
-					c.startReady(target.address, targetDisks...)
+					target = c.start(target.address, targetDisks...)
+					if !pollUntil(30*time.Second, func() bool { return target.checkReady() == nil }) {
+						// The target has synced a position after the backup, so it reveals the restore.
+						require.ErrorContains(c.t, c.metadata[0].CheckReady(c.t.Context()), "halted")
+						require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
+						c.recoverMetadata()
+					}
 					c.waitForOnlyStatus(http.StatusNotFound, id)
 				}
 			})
