@@ -119,3 +119,59 @@ The whole population, in that order:
 103. [targets-count-as-replicas](bugs/targets-count-as-replicas.md)
 104. [import-takes-silence-for-full-disks](bugs/import-takes-silence-for-full-disks.md)
 105. [rebuilds-misjudge-absent-parts](bugs/rebuilds-misjudge-absent-parts.md)
+
+## The sample
+
+Numbers 1 and 19 concern the restore of import state from returning disks. That code is gone, since such disks are fenced, so 21 and 22 replace them.
+[`experiments/lasting-faults`](../experiments/lasting-faults/README.md) has the edits, and the additions below. For an entry with several fixes, they undo the main ones, not each. The edit of 21 also undoes the later fix that would hide it.
+
+## First try: 0 of 20
+
+No seed from 1 to 30 failed, with three rounds each. To save CPU time, 19 bugs were enabled together, and `undetected-restore` alone. More seeds might have found some.
+
+Every fault ended before liveness was checked, SeaweedFS had one replica and no vacuum, and nothing checked a 409, a stall or a slow download.
+
+## Second try: 11 of 20, which misses the goal
+
+The additions were written with the bugs known, so this score does not estimate the share of unknown bugs that the simulation finds.
+Each bug ran only on ordinary seeds with a relevant fault, so the seed is an upper bound of the first that fails. Each seed passed without its bug.
+The seeds are from before the removal of the last three failed attempts below, which changed what every seed does. They were not measured again.
+
+| Bug | Seed | Addition |
+|---|---|---|
+| `read-errors-erase-files` | 1 | Restarts with unreadable files |
+| `conflict-and-gone-without-evidence` | 1 | Another content for each replica; refusals must be true |
+| `import-undoes-lost-request` | 2 | Old replicas that lose deletes, and vacuums |
+| `displaced-copy-is-not-used` | 2 | All copies but that of a stopped server become corrupt |
+| `delete-truncates-download` | 2 | A receive window; downloads must finish |
+| `finalize-precedes-catalogs` | 3 | An acknowledged forwarding must be synced on a volume disk |
+| `deletes-hide-a-stalled-move` | 4 | A lasting isolation; stalls must be reported |
+| `import-undoes-conditional-delete` | 4 | Conditional deletes. It shows the entry's second symptom |
+| `migration-skips-stopped-server` | 6 | An early `forward --stop` |
+| `deletes-fail-on-full-disks` | 30 | Lasting full disks |
+| `deletes-during-vacuum-return` | 279 | Direct deletes at SeaweedFS, and vacuums |
+
+| Missed | Runs | Reason |
+|---|---|---|
+| `undetected-restore` | 18 | Unknown. All had a restore; a later defense may hide the edit |
+| `shadowed-holder-is-never-read`, `rebuild-leaves-one-holder` | 12, 15 | The only failing seed of each also failed without the bug |
+| `moved-empty-volume-not-dropped` | 32 | No invariant requires a drop |
+| `deletes-rewrite-marks` | 0 | It needs millions of files, and a model of bandwidth |
+| `rebuild-forwards-deleted-files`, `rebuild-revives-dropped-volumes` | 0 | They need three absent replicas |
+| `drop-counts-move-target`, `recovery-takes-read-fault-for-absence` | 0 | No addition aimed at them |
+
+## Failed attempts
+
+These additions failed without any reintroduced bug, and are not in the simulation. No cause was found, so each may be a bug of the product.
+
+| Addition | Failure |
+|---|---|
+| Two of three disasters interrupt an import or a drain | In 2 of 50 seeds, the status kept "Disks with drops or files that the metadata lacks". In 1, `accept-loss` was refused after the declaration. In 1 of 21 others, a deleted file stayed in a replica that reported no garbage |
+| The disks of two servers move to a third, and they get new ones | A move made no progress for four minutes, and its volume kept two copies |
+| A rebuild during a move, whose target then stops | A saved file was unreadable for four minutes, with only that server down |
+| Empty sealed volumes must be dropped | It failed with the bug, but also in 2 of 21 seeds without it, both with a power loss of many machines. With an exception for recorded restarts, it never failed |
+
+## New bugs, fixed
+
+- In a dropped volume, the repeat of a conditional delete got 404 instead of 202, at volume servers and at gateways.
+- An interrupted write of a displaced copy left `displaced.tmp`, which kept the bytes of a deleted file.
