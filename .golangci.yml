@@ -57,6 +57,14 @@ linters:
             - github.com/mosaic-lens/smalti/internal/cluster
             - github.com/mosaic-lens/smalti/internal/net/rpc
             - github.com/mosaic-lens/smalti/internal/log/history
+        erasure:
+          list-mode: lax
+          files: ["**/internal/erasure/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/erasure
         disk:
           list-mode: lax
           files: ["**/internal/disk/**", "!$test"]
@@ -65,6 +73,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/base
             - github.com/mosaic-lens/smalti/internal/cluster
             - github.com/mosaic-lens/smalti/internal/disk
+            - github.com/mosaic-lens/smalti/internal/erasure/shard
             - github.com/mosaic-lens/smalti/internal/log/history
         process:
           list-mode: lax
