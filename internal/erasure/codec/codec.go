@@ -3,6 +3,7 @@ package codec
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -38,8 +39,14 @@ type Codec struct {
 	encoder reedsolomon.Encoder
 }
 
-// New returns the codec of code.
-func New(code Code) (*Codec, error) {
+// codecs maps a Code to its *Codec, which all stripes share because it caches inverted matrices.
+var codecs sync.Map
+
+// Get returns the codec of code.
+func Get(code Code) (*Codec, error) {
+	if shared, isFound := codecs.Load(code); isFound {
+		return shared.(*Codec), nil
+	}
 	if err := code.Check(); err != nil {
 		return nil, err
 	}
@@ -47,7 +54,8 @@ func New(code Code) (*Codec, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the codec of %s: %w", code, err)
 	}
-	return &Codec{encoder: encoder}, nil
+	shared, _ := codecs.LoadOrStore(code, &Codec{encoder: encoder})
+	return shared.(*Codec), nil
 }
 
 // Encode computes the parity shards from the data shards, which come first. All shards have one length.

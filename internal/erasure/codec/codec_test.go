@@ -18,7 +18,7 @@ func multiply(left, right byte) (product byte) {
 }
 
 func newEncodedShards(t testing.TB, code Code, length int) (*Codec, [][]byte) {
-	codec, err := New(code)
+	codec, err := Get(code)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,8 +82,8 @@ func TestEverySetOfMissingShards(t *testing.T) {
 
 func TestInvalidCodesAreRefused(t *testing.T) {
 	for _, code := range []Code{{0, 2}, {4, 0}, {-1, 3}, {30, 3}} {
-		if _, err := New(code); err == nil {
-			t.Errorf("New(%s) succeeded", code)
+		if _, err := Get(code); err == nil {
+			t.Errorf("Get(%s) succeeded", code)
 		}
 	}
 }
