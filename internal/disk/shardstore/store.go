@@ -1,0 +1,156 @@
+// Package shardstore keeps the shards of one disk, each in an immutable file:
+//
+//	blocks, descriptor, length of the descriptor (4), CRC-32C of the shard's id, its block count and the descriptor (4)
+//
+// The descriptor is the caller's. A file gets its final name only once it is complete and durable.
+// The store never removes such a file by itself, whatever its state.
+package shardstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/erasure/shard"
+)
+
+const (
+	shardSuffix  = ".shard"
+	footerLength = 8
+	// MaxDescriptorLength is enough for the manifest of a volume that uses every key.
+	MaxDescriptorLength = 128 << 20
+)
+
+// ErrCorrupt means that the descriptor of a shard does not match its checksum.
+var ErrCorrupt = errors.New("shard file is corrupt")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Store is the shards in a directory that the caller has locked. It is safe for concurrent use.
+type Store struct {
+	system    vfs.FS
+	directory string
+}
+
+// Open returns the store of directory, and removes the files of writers that never committed.
+func Open(system vfs.FS, directory string) (*Store, error) {
+	names, err := system.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, shardSuffix+vfs.TemporarySuffix) {
+			if err := system.Remove(filepath.Join(directory, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &Store{system: system, directory: directory}, nil
+}
+
+func (s *Store) getPath(id shard.ID) string {
+	return filepath.Join(s.directory, id.String()+shardSuffix)
+}
+
+// ListShards returns the committed shards, intact or not.
+func (s *Store) ListShards() (ids []shard.ID, err error) {
+	names, err := s.system.ReadDir(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		text, isShard := strings.CutSuffix(name, shardSuffix)
+		if id, isValid := shard.ParseID(text); isShard && isValid {
+			ids = append(ids, id)
+		}
+	}
+	// A writer, or an earlier process, may have renamed a listed file without syncing the directory yet.
+	if err := s.system.SyncDir(s.directory); err != nil {
+		return nil, err
+	}
+	return ids, nil
+}
+
+// ReadBlocks fills blocks from a shard, starting at the block firstIndex. It does not verify them.
+func (s *Store) ReadBlocks(id shard.ID, firstIndex int64, blocks []byte) error {
+	return s.useFile(id, func(file vfs.File) error {
+		_, err := file.ReadAt(blocks, firstIndex*shard.BlockSize)
+		return err
+	})
+}
+
+// ReadBlocksFromDevice is ReadBlocks for a verifier or a scrub, which must not trust the page cache.
+func (s *Store) ReadBlocksFromDevice(id shard.ID, firstIndex int64, blocks []byte) error {
+	return s.useFile(id, func(file vfs.File) error {
+		// The kernel keeps a large folio that a range covers only in part, so all of the file is evicted.
+		if err := file.EvictCache(0, 0); err != nil {
+			return err
+		}
+		_, err := file.ReadAt(blocks, firstIndex*shard.BlockSize)
+		return err
+	})
+}
+
+// ReadDescriptor returns the descriptor of a shard, and the number of its blocks.
+func (s *Store) ReadDescriptor(id shard.ID) (descriptor []byte, blockCount int64, err error) {
+	err = s.useFile(id, func(file vfs.File) error {
+		size, err := file.Size()
+		if err != nil {
+			return err
+		}
+		errFooter := fmt.Errorf("%w: %s has no valid footer at its size of %d bytes", ErrCorrupt, s.getPath(id), size)
+		if size < footerLength {
+			return errFooter
+		}
+		var footer [footerLength]byte
+		if _, err := file.ReadAt(footer[:], size-footerLength); err != nil {
+			return err
+		}
+		length := int64(binary.LittleEndian.Uint32(footer[:]))
+		offset := size - footerLength - length
+		if length > MaxDescriptorLength || offset < 0 || offset%shard.BlockSize != 0 {
+			return errFooter
+		}
+		descriptor, blockCount = make([]byte, length), offset/shard.BlockSize
+		if _, err := file.ReadAt(descriptor, offset); err != nil {
+			return err
+		}
+		if footer != encodeFooter(id, blockCount, descriptor) {
+			return errFooter
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return descriptor, blockCount, nil
+}
+
+// RemoveShard durably removes a shard, if it exists.
+func (s *Store) RemoveShard(id shard.ID) error {
+	if err := s.system.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.system.SyncDir(s.directory)
+}
+
+func (s *Store) useFile(id shard.ID, use func(vfs.File) error) error {
+	file, err := s.system.OpenFile(s.getPath(id), vfs.NoReadahead)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(file)
+}
+
+func encodeFooter(id shard.ID, blockCount int64, descriptor []byte) (footer [footerLength]byte) {
+	checksum := crc32.Checksum(fmt.Appendf(nil, "%s %d ", id, blockCount), castagnoli)
+	binary.LittleEndian.PutUint32(footer[:], uint32(len(descriptor)))
+	binary.LittleEndian.PutUint32(footer[4:], crc32.Update(checksum, castagnoli, descriptor))
+	return footer
+}
