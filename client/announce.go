@@ -50,7 +50,7 @@ func (c *Client) AnnounceUpload(ctx context.Context, assignment Assignment) erro
 	if err != nil {
 		return err
 	}
-	return c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
+	return c.callReplicas(ctx, callUnguarded, id, func(replicas []*rpc.Client) error {
 		_, err := protocol.AnnounceUpload.CallHedged(ctx, &c.getHedger, replicas, &protocol.PutRequest{Id: protocol.EncodeFileID(id), Token: assignment.Token})
 		return err
 	})

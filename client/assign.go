@@ -62,7 +62,7 @@ func (c *Client) AssignWithOptions(ctx context.Context, options AssignOptions) (
 		return Assignment{}, exportError("assign", err)
 	}
 	var assignment Assignment
-	err = c.retry(ctx, isTransient, func() (err error) {
+	err = c.retry(ctx, callAssign, func() (err error) {
 		if options.Count > 1 || options.Rack != "" {
 			assignment, err = c.assignSeparately(ctx, uint8(max(options.Count, 1)), options.Rack)
 		} else {

@@ -113,6 +113,7 @@ type Client struct {
 	prefetcher prefetcher
 	locations  locationCache
 	abandoned  abandonedSet
+	outages    *outageGuard // nil without ServeRemoteCallers.
 
 	// assignChannels is per client, because a channel must not cross synctest bubbles.
 	assignChannels sync.Pool

@@ -36,7 +36,7 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 }
 
 func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
-	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
+	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, protocol.EncodeFileID(id))
 		size = int64(response.GetSize())
 		return err
@@ -97,7 +97,7 @@ func (c *Client) removeAssigned(id fileid.ID, abandonToken string) error {
 		return err
 	}
 	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken}
-	return c.callReplicas(c.ctx, id, func(replicas []*rpc.Client) error {
+	return c.callReplicas(c.ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		_, err := protocol.Abandon.CallHedged(c.ctx, &c.removeHedger, replicas, request)
 		return err
 	})

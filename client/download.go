@@ -108,7 +108,7 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 		Id: protocol.EncodeFileID(stream.id), Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
-	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) error {
+	err := c.callReplicas(stream.ctx, callRead, stream.id, func(replicas []*rpc.Client) error {
 		return c.runLimited(stream.ctx, &c.getLimiter, c.config.QueueTimeout, func() (err error) {
 			ctx, stop := c.watchLocations(stream.ctx, stream.id.Volume, replicas)
 			defer stop()

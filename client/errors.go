@@ -121,22 +121,27 @@ const (
 
 // RetryCall is for the packages of this module. It retries attempt as the client retries its own calls.
 func (c *Client) RetryCall(ctx context.Context, attempt func() error) error {
-	return c.retry(ctx, isTransient, attempt)
+	return c.retry(ctx, callToken, attempt)
 }
 
 // retry calls attempt, with jittered exponential backoff, until its error is not
-// retryable or the retry timeout has passed since its first failure.
-func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
-	return c.retryTransfer(ctx, &sendHistory{}, isRetryable, attempt)
+// transient or the retry timeout has passed since its first failure.
+func (c *Client) retry(ctx context.Context, kind callKind, attempt func() error) error {
+	return c.retryTransfer(ctx, callScope{kind: kind}, &sendHistory{}, isTransient, attempt)
 }
 
 // retryTransfer is retry for an attempt that records its transfers in sends.
-func (c *Client) retryTransfer(ctx context.Context, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
+func (c *Client) retryTransfer(ctx context.Context, scope callScope, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
+	circuit := c.outages.getBreaker(scope.kind)
+	return circuit.run(scope.volume, func() error { return c.repeatAttempt(ctx, circuit, sends, isRetryable, attempt) })
+}
+
+func (c *Client) repeatAttempt(ctx context.Context, circuit *breaker, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
 	var deadline time.Time
-	congestedFailureCount := 0
+	congestedFailureCount, startTime := 0, time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
-		if err == nil || !isRetryable(err) {
+		if circuit.recordAttempt(err); err == nil || !isRetryable(err) {
 			return err
 		}
 		isDueToLink := congestedFailureCount < maxCongestedFailureCount && c.pool.GetLink().IsCongested()
@@ -153,6 +158,9 @@ func (c *Client) retryTransfer(ctx context.Context, sends *sendHistory, isRetrya
 		}
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):
+			if c.outages.isAbandoned(ctx, startTime) {
+				return err
+			}
 		case <-ctx.Done():
 			return fmt.Errorf("%w (last error: %w)", ctx.Err(), err)
 		case <-c.ctx.Done():

@@ -24,7 +24,7 @@ func (c *Client) tryEach(replicas []*rpc.Client, attempt func(*rpc.Client) error
 }
 
 func (c *Client) callOverHTTP(ctx context.Context, id fileid.ID, attempt func(*rpc.Client) error) error {
-	return c.callReplicas(ctx, id, func(replicas []*rpc.Client) error { return c.tryEach(replicas, attempt) })
+	return c.callReplicas(ctx, callUnguarded, id, func(replicas []*rpc.Client) error { return c.tryEach(replicas, attempt) })
 }
 
 // parseLastModified returns the zero time if the response has none.

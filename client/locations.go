@@ -46,7 +46,7 @@ func (c *Client) LookupVolume(ctx context.Context, volume uint32) ([]Location, e
 
 func (c *Client) findLocations(ctx context.Context, subject string, request *protocol.LookupRequest) ([]Location, error) {
 	var response *protocol.LookupResponse
-	err := c.retry(ctx, isTransient, func() (err error) {
+	err := c.retry(ctx, callLookup, func() (err error) {
 		response, err = c.lookUp(ctx, request)
 		return err
 	})
@@ -159,13 +159,13 @@ func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*
 }
 
 // callReplicas retries attempt with the replicas of a file, and looks them up again after each failure.
-func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]*rpc.Client) error) error {
-	return c.transferToReplicas(ctx, id, &sendHistory{}, attempt)
+func (c *Client) callReplicas(ctx context.Context, kind callKind, id fileid.ID, attempt func([]*rpc.Client) error) error {
+	return c.transferToReplicas(ctx, kind, id, &sendHistory{}, attempt)
 }
 
 // transferToReplicas is callReplicas for an attempt that records its transfers in sends.
-func (c *Client) transferToReplicas(ctx context.Context, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
-	return c.retryTransfer(ctx, sends, isTransient, func() error {
+func (c *Client) transferToReplicas(ctx context.Context, kind callKind, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
+	return c.retryTransfer(ctx, callScope{kind, id.Volume}, sends, isTransient, func() error {
 		repeated := c.locations.get(id.Volume)
 		if repeated == nil {
 			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume, IsForRouting: true})

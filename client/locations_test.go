@@ -84,7 +84,7 @@ func TestFailedDialHidesNoOverloadAndRefreshesTheLocations(t *testing.T) {
 			replicas := store.connect([]Location{{Address: socket.RemoteAddr().String()}, {Address: socket.LocalAddr().String()}})
 			store.locations.set(id.Volume, replicas)
 			var firstErr error
-			require.NoError(t, store.callReplicas(t.Context(), id, func(current []*rpc.Client) error {
+			require.NoError(t, store.callReplicas(t.Context(), callRead, id, func(current []*rpc.Client) error {
 				if firstErr != nil {
 					require.Len(t, current, 3, "the retry has the replicas of a new lookup")
 					return nil

@@ -25,7 +25,7 @@ func TestRetryTimeoutRestartsOnlyWhileTransfersGetFurther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			store := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}, ctx: t.Context()}
 			sends, count := &sendHistory{}, 0
-			err := store.retryTransfer(t.Context(), sends, isTransient, func() error {
+			err := store.retryTransfer(t.Context(), callScope{}, sends, isTransient, func() error {
 				time.Sleep(time.Minute)
 				if count++; count == 20 {
 					return nil

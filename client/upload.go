@@ -91,7 +91,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		}
 		return err
 	}
-	err = c.retryTransfer(ctx, &body.sends, isRetryable, attempt)
+	err = c.retryTransfer(ctx, callScope{kind: body.getCallKind()}, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
 		c.abandon(current.id, current.getAbandonToken(), body)
 	}
@@ -100,6 +100,13 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 	}
 	consumeBuffer(content, err)
 	return info, exportError("upload", err)
+}
+
+func (s *source) getCallKind() callKind {
+	if s.isHedgeable() {
+		return callUpload
+	}
+	return callUnguarded
 }
 
 // limitUpload exempts streamed content, whose latency depends on its size and its source.
@@ -160,7 +167,7 @@ func (c *Client) PutWithRenewal(
 	}
 	defer body.close()
 	var info FileInfo
-	err = c.transferToReplicas(ctx, id, &body.sends, func(replicas []*rpc.Client) error {
+	err = c.transferToReplicas(ctx, body.getCallKind(), id, &body.sends, func(replicas []*rpc.Client) error {
 		err := c.limitUpload(ctx, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err

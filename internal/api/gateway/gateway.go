@@ -19,6 +19,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
@@ -74,6 +75,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	store.ServeRemoteCallers(admission.HasClientClosed)
 	readLimit := config.MemoryLimit / 4
 	s := &Server{
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store),

@@ -100,6 +100,12 @@ func (c *Conn) NewContext(parent context.Context) context.Context {
 	return context.WithValue(parent, connKey{}, c)
 }
 
+// HasClientClosed is Conn.HasClientClosed for a ctx from Conn.NewContext, and false for any other.
+func HasClientClosed(ctx context.Context) bool {
+	conn, found := ctx.Value(connKey{}).(*Conn)
+	return found && conn.HasClientClosed()
+}
+
 // Admit waits until an assign may proceed, or fails with rpc.Overloaded. It limits only a ctx from Conn.NewContext.
 func (l *AssignLimiter) Admit(ctx context.Context) error {
 	if conn, found := ctx.Value(connKey{}).(*Conn); found && !l.queue.wait(conn, PriorityDefault) {
