@@ -190,7 +190,7 @@ func (a *auditor) checkUpload(id []byte) {
 	}
 	hasOffsets := !isOpenMultipart(upload) && upload.Phase != schema.Upload_FINISHED && a.isUploadVisible(upload)
 	var size uint64
-	for _, number := range listPartNumbers(upload) {
+	for _, number := range ListPartNumbers(upload) {
 		part := a.readRequiredPart(id, number)
 		a.require(!hasOffsets || part.Offset == size, "has a part with the wrong offset")
 		size += part.Content.GetSize()

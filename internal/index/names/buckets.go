@@ -45,7 +45,7 @@ func (t *transaction) createBucket(operation *schema.CreateBucket, result *schem
 	}
 	id := t.issueID()
 	t.writeRow(nameKey, &schema.BucketName{BucketId: id})
-	t.writeRow(makeBucketKey(id), &schema.Bucket{Id: id, Name: operation.Name, Version: id, CreateTimeMs: t.state.TimeMs})
+	t.writeRow(makeBucketKey(id), &schema.Bucket{Id: id, Name: operation.Name, Region: operation.Region, Version: id, CreateTimeMs: t.state.TimeMs})
 	result.Id, result.Version = id, id
 	return schema.Status_OK
 }

@@ -95,7 +95,7 @@ func (t *transaction) readListedParts(
 }
 
 func (t *transaction) discardUnlistedParts(upload *schema.Upload, listedParts []*schema.ListedPart) {
-	unlistedNumbers := slices.DeleteFunc(listPartNumbers(upload), func(number uint32) bool {
+	unlistedNumbers := slices.DeleteFunc(ListPartNumbers(upload), func(number uint32) bool {
 		_, isListed := slices.BinarySearchFunc(listedParts, number, func(part *schema.ListedPart, number uint32) int {
 			return cmp.Compare(part.Number, number)
 		})

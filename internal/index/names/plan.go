@@ -160,7 +160,7 @@ func (p *plan) getLifecycleCommand(bucketID uint64) *schema.ApplyLifecycle {
 }
 
 func (p *plan) addUploadCollection(upload *schema.Upload) {
-	itemCount := max(1, len(listPartNumbers(upload)))
+	itemCount := max(1, len(ListPartNumbers(upload)))
 	if p.collection == nil || p.collectionItemCount+itemCount > schema.MaxItemCount {
 		p.collection, p.collectionItemCount = &schema.CollectUploads{}, 0
 		p.commands = append(p.commands, schema.NewCommand(&schema.Command_CollectUploads{CollectUploads: p.collection}))

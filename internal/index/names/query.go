@@ -131,7 +131,7 @@ func (s *snapshot) locateParts(query *schema.LocateParts, result *schema.QueryRe
 		return schema.Status_NO_SUCH_UPLOAD
 	}
 	var numberMarker uint32
-	numbers := listPartNumbers(upload)
+	numbers := ListPartNumbers(upload)
 	precedingCount := sort.Search(len(numbers), func(index int) bool {
 		part := s.readRequiredPart(upload.Id, numbers[index])
 		return part.Offset+part.Content.GetSize() > query.Offset

@@ -145,7 +145,7 @@ func (t *transaction) collectUpload(upload *schema.Upload, maxPartCount int) (re
 	if isVisible && !hasObsoleteParts(upload) {
 		return 0
 	}
-	numbers := listPartNumbers(upload)
+	numbers := ListPartNumbers(upload)
 	numbers = numbers[max(0, len(numbers)-maxPartCount):]
 	for _, part := range t.removeParts(upload, numbers) {
 		if !isAbandoned {
@@ -161,8 +161,8 @@ func (t *transaction) collectUpload(upload *schema.Upload, maxPartCount int) (re
 	return len(numbers)
 }
 
-// listPartNumbers returns the numbers of the upload's parts in ascending order.
-func listPartNumbers(upload *schema.Upload) []uint32 {
+// ListPartNumbers returns the numbers of the upload's parts in ascending order.
+func ListPartNumbers(upload *schema.Upload) []uint32 {
 	bitmap := new(big.Int).SetBytes(upload.PartBitmap)
 	var numbers []uint32
 	for number := range bitmap.BitLen() {

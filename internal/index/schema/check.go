@@ -44,6 +44,7 @@ var errUnknownKind = errors.New("kind is unset, or unknown to this release")
 
 var checksumSizes = map[Checksum_Algorithm]int{
 	Checksum_CRC32: 4, Checksum_CRC32C: 4, Checksum_CRC64NVME: 8, Checksum_SHA1: 20, Checksum_SHA256: 32,
+	Checksum_SHA512: 64, Checksum_MD5: 16, Checksum_XXHASH64: 8, Checksum_XXHASH3: 8, Checksum_XXHASH128: 16,
 }
 
 // Check returns an error that names the first invalid field. It does not depend on any state.
@@ -121,7 +122,8 @@ func (o *Operation) checkKind() error {
 	case *Operation_FinishUpload:
 		return cmp.Or(checkUploadID(kind.FinishUpload.GetUploadId()), checkFileID(kind.FinishUpload.GetFileId()))
 	case *Operation_CreateBucket:
-		return checkBucketName(kind.CreateBucket.GetName())
+		return cmp.Or(checkBucketName(kind.CreateBucket.GetName()),
+			checkRange("the size of region", len(kind.CreateBucket.GetRegion()), 0, maxBucketNameSize))
 	case *Operation_ConfigureBucket:
 		return checkList("lifecycle_rules", kind.ConfigureBucket.GetConfig().GetLifecycleRules(), (*LifecycleRule).check)
 	case *Operation_CreateAccessKey:

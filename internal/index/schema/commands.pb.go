@@ -2146,6 +2146,7 @@ func (x *FinishUpload) GetFileId() []byte {
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2183,6 +2184,13 @@ func (*CreateBucket) Descriptor() ([]byte, []int) {
 func (x *CreateBucket) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateBucket) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -2662,9 +2670,10 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x15.smalti.index.ContentR\acontent\"D\n" +
 	"\fFinishUpload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\"\n" +
+	"\afile_id\x18\x02 \x01(\fR\x06fileId\":\n" +
 	"\fCreateBucket\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa1\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xa1\x02\n" +
 	"\x0fConfigureBucket\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12 \n" +
 	"\tis_public\x18\x02 \x01(\bH\x00R\bisPublic\x88\x01\x01\x12.\n" +

@@ -144,17 +144,27 @@ const (
 	Checksum_CRC64NVME Checksum_Algorithm = 3
 	Checksum_SHA1      Checksum_Algorithm = 4
 	Checksum_SHA256    Checksum_Algorithm = 5
+	Checksum_SHA512    Checksum_Algorithm = 6
+	Checksum_MD5       Checksum_Algorithm = 7
+	Checksum_XXHASH64  Checksum_Algorithm = 8
+	Checksum_XXHASH3   Checksum_Algorithm = 9
+	Checksum_XXHASH128 Checksum_Algorithm = 10
 )
 
 // Enum value maps for Checksum_Algorithm.
 var (
 	Checksum_Algorithm_name = map[int32]string{
-		0: "NONE",
-		1: "CRC32",
-		2: "CRC32C",
-		3: "CRC64NVME",
-		4: "SHA1",
-		5: "SHA256",
+		0:  "NONE",
+		1:  "CRC32",
+		2:  "CRC32C",
+		3:  "CRC64NVME",
+		4:  "SHA1",
+		5:  "SHA256",
+		6:  "SHA512",
+		7:  "MD5",
+		8:  "XXHASH64",
+		9:  "XXHASH3",
+		10: "XXHASH128",
 	}
 	Checksum_Algorithm_value = map[string]int32{
 		"NONE":      0,
@@ -163,6 +173,11 @@ var (
 		"CRC64NVME": 3,
 		"SHA1":      4,
 		"SHA256":    5,
+		"SHA512":    6,
+		"MD5":       7,
+		"XXHASH64":  8,
+		"XXHASH3":   9,
+		"XXHASH128": 10,
 	}
 )
 
@@ -620,9 +635,11 @@ type Bucket struct {
 	CreateTimeMs int64  `protobuf:"varint,4,opt,name=create_time_ms,json=createTimeMs,proto3" json:"create_time_ms,omitempty"`
 	IsPublic     bool   `protobuf:"varint,5,opt,name=is_public,json=isPublic,proto3" json:"is_public,omitempty"`
 	// The group of index nodes that has the objects. Always 0.
-	Group         uint32 `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
-	ObjectCount   uint64 `protobuf:"varint,7,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	ByteCount     uint64 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Group       uint32 `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
+	ObjectCount uint64 `protobuf:"varint,7,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ByteCount   uint64 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The location constraint of its creation, which is only a label.
+	Region        string `protobuf:"bytes,9,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +728,13 @@ func (x *Bucket) GetByteCount() uint64 {
 		return x.ByteCount
 	}
 	return 0
+}
+
+func (x *Bucket) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type BucketName struct {
@@ -914,9 +938,11 @@ type LifecycleRule struct {
 	ExpireDays      uint32 `protobuf:"varint,7,opt,name=expire_days,json=expireDays,proto3" json:"expire_days,omitempty"`
 	ExpireDateMs    int64  `protobuf:"varint,8,opt,name=expire_date_ms,json=expireDateMs,proto3" json:"expire_date_ms,omitempty"`
 	AbortUploadDays uint32 `protobuf:"varint,9,opt,name=abort_upload_days,json=abortUploadDays,proto3" json:"abort_upload_days,omitempty"`
-	// These two only reproduce the rule's XML.
-	HasFilterElement     bool  `protobuf:"varint,10,opt,name=has_filter_element,json=hasFilterElement,proto3" json:"has_filter_element,omitempty"`
-	ExpiresDeleteMarkers *bool `protobuf:"varint,11,opt,name=expires_delete_markers,json=expiresDeleteMarkers,proto3,oneof" json:"expires_delete_markers,omitempty"`
+	// The rest only reproduces the rule's XML.
+	HasFilterElement     bool   `protobuf:"varint,10,opt,name=has_filter_element,json=hasFilterElement,proto3" json:"has_filter_element,omitempty"`
+	ExpiresDeleteMarkers *bool  `protobuf:"varint,11,opt,name=expires_delete_markers,json=expiresDeleteMarkers,proto3,oneof" json:"expires_delete_markers,omitempty"`
+	NoncurrentDays       uint32 `protobuf:"varint,12,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
+	NewerNoncurrentCount uint32 `protobuf:"varint,13,opt,name=newer_noncurrent_count,json=newerNoncurrentCount,proto3" json:"newer_noncurrent_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1026,6 +1052,20 @@ func (x *LifecycleRule) GetExpiresDeleteMarkers() bool {
 		return *x.ExpiresDeleteMarkers
 	}
 	return false
+}
+
+func (x *LifecycleRule) GetNoncurrentDays() uint32 {
+	if x != nil {
+		return x.NoncurrentDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetNewerNoncurrentCount() uint32 {
+	if x != nil {
+		return x.NewerNoncurrentCount
+	}
+	return 0
 }
 
 // AccessKey is immutable. Gateways evaluate its permissions.
@@ -2146,7 +2186,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0eexpire_time_ms\x18\x03 \x01(\x03R\fexpireTimeMs\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe1\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xf9\x01\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2156,7 +2196,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\rR\x05group\x12!\n" +
 	"\fobject_count\x18\a \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\b \x01(\x04R\tbyteCount\")\n" +
+	"byte_count\x18\b \x01(\x04R\tbyteCount\x12\x16\n" +
+	"\x06region\x18\t \x01(\tR\x06region\")\n" +
 	"\n" +
 	"BucketName\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\"\xb3\x01\n" +
@@ -2172,7 +2213,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
 	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12+\n" +
 	"\x0fmax_age_seconds\x18\x06 \x01(\rH\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
-	"\x10_max_age_seconds\"\xfa\x03\n" +
+	"\x10_max_age_seconds\"\xd9\x04\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2187,7 +2228,9 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x11abort_upload_days\x18\t \x01(\rR\x0fabortUploadDays\x12,\n" +
 	"\x12has_filter_element\x18\n" +
 	" \x01(\bR\x10hasFilterElement\x129\n" +
-	"\x16expires_delete_markers\x18\v \x01(\bH\x02R\x14expiresDeleteMarkers\x88\x01\x01B\x14\n" +
+	"\x16expires_delete_markers\x18\v \x01(\bH\x02R\x14expiresDeleteMarkers\x88\x01\x01\x12'\n" +
+	"\x0fnoncurrent_days\x18\f \x01(\rR\x0enoncurrentDays\x124\n" +
+	"\x16newer_noncurrent_count\x18\r \x01(\rR\x14newerNoncurrentCountB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x19\n" +
 	"\x17_expires_delete_markers\"\xda\x01\n" +
@@ -2203,11 +2246,11 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
 	"Credential\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd6\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\x02\n" +
 	"\bChecksum\x12>\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2 .smalti.index.Checksum.AlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"Q\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\x90\x01\n" +
 	"\tAlgorithm\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05CRC32\x10\x01\x12\n" +
@@ -2216,7 +2259,14 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\tCRC64NVME\x10\x03\x12\b\n" +
 	"\x04SHA1\x10\x04\x12\n" +
 	"\n" +
-	"\x06SHA256\x10\x05\"[\n" +
+	"\x06SHA256\x10\x05\x12\n" +
+	"\n" +
+	"\x06SHA512\x10\x06\x12\a\n" +
+	"\x03MD5\x10\a\x12\f\n" +
+	"\bXXHASH64\x10\b\x12\v\n" +
+	"\aXXHASH3\x10\t\x12\r\n" +
+	"\tXXHASH128\x10\n" +
+	"\"[\n" +
 	"\bMetadata\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\fR\vcontentType\x12,\n" +
 	"\aheaders\x18\x02 \x03(\v2\x12.smalti.index.PairR\aheaders\"\xd3\x02\n" +
