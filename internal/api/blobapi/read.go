@@ -99,10 +99,16 @@ func (h *Handler) setFileHeaders(header http.Header, r fileRequest, info *FileIn
 	if values[3] != "" {
 		header["Content-Disposition"] = values[3:]
 	}
-	header["Accept-Ranges"], header["Cache-Control"], header["X-Content-Type-Options"] = acceptRanges, h.CacheControl, noSniff
+	header["Accept-Ranges"], header["Cache-Control"] = acceptRanges, h.CacheControl
 	if info.ContentType == "" {
 		header[protocol.GuessedTypeHeader] = isGuessed
 	}
+	DisableScripts(header, contentType)
+}
+
+// DisableScripts adds the headers that keep a browser from running content of this type as a page of the server's origin.
+func DisableScripts(header http.Header, contentType string) {
+	header["X-Content-Type-Options"] = noSniff
 	if !isPassive(contentType) {
 		header["Content-Security-Policy"] = sandboxPolicy
 	}

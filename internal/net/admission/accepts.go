@@ -2,6 +2,7 @@ package admission
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +55,8 @@ type acceptLimiter struct {
 	abandonedCount         atomic.Int32
 
 	mutex sync.Mutex
-	// listener is nil before Controller.WaitToAccept.
-	listener *net.TCPListener
+	// listeners has the arguments of Controller.WaitToAccept.
+	listeners []*net.TCPListener
 	// acceptsPerSecond is 0 without a limit.
 	acceptsPerSecond                    float64
 	bucket                              tokenBucket
@@ -82,7 +83,7 @@ func (l *acceptLimiter) getLimit() float64 {
 	return l.acceptsPerSecond
 }
 
-// WaitToAccept precedes each accept from the node's listener.
+// WaitToAccept precedes each accept from a listener of the node.
 func (c *Controller) WaitToAccept(listener *net.TCPListener) {
 	for delay := c.accepts.acquire(listener); delay > 0; delay = c.accepts.acquire(listener) {
 		time.Sleep(delay)
@@ -92,7 +93,9 @@ func (c *Controller) WaitToAccept(listener *net.TCPListener) {
 func (l *acceptLimiter) acquire(listener *net.TCPListener) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.listener = listener
+	if !slices.Contains(l.listeners, listener) {
+		l.listeners = append(l.listeners, listener)
+	}
 	// No connection can enter the queue until those beyond a shortened backlog have left it.
 	if l.acceptsPerSecond == 0 || exceedsBacklog(listener) {
 		return 0
@@ -121,12 +124,14 @@ func (l *acceptLimiter) endWindow() {
 	defer l.mutex.Unlock()
 	previousLimit := l.acceptsPerSecond
 	l.updateLimitLocked(int(l.abandonedCount.Swap(0)) > l.maxAbandonedCount)
-	if l.listener != nil && l.acceptsPerSecond != previousLimit {
+	if l.acceptsPerSecond != previousLimit {
 		backlog := maxBacklog
 		if l.acceptsPerSecond > 0 {
 			backlog = max(minBacklog, int(l.acceptsPerSecond*backlogDuration.Seconds()))
 		}
-		setBacklog(l.listener, backlog)
+		for _, listener := range l.listeners {
+			setBacklog(listener, backlog)
+		}
 	}
 	isDelayed := l.acceptDelaySum >= saturatedAcceptDelay*time.Duration(max(1, l.acceptedCount))
 	l.isSaturated.Store(isDelayed || l.acceptsPerSecond > 0 || l.acceptedCount == 0 && l.congestedWindowCount > 0)
@@ -137,7 +142,7 @@ func (l *acceptLimiter) endWindow() {
 }
 
 func (l *acceptLimiter) isBlockedLocked() bool {
-	return float64(l.connectedCount) <= maxConnectedShare*float64(l.acceptedCount) && l.listener != nil && l.isQueueFull(l.listener)
+	return float64(l.connectedCount) <= maxConnectedShare*float64(l.acceptedCount) && slices.ContainsFunc(l.listeners, l.isQueueFull)
 }
 
 func (l *acceptLimiter) updateLimitLocked(isCongested bool) {

@@ -72,7 +72,7 @@ func TestVolumeServerLimitsAcceptsOnlyWithAFullQueueOfAbandonedConnections(t *te
 			c.uploads.Store(new(UploadLimiter))
 			l := c.accepts
 			l.countRunnable = func() int { return 1000 }
-			l.listener, l.isQueueFull = new(net.TCPListener), func(*net.TCPListener) bool { return load.isQueueFull }
+			l.listeners, l.isQueueFull = []*net.TCPListener{{}}, func(*net.TCPListener) bool { return load.isQueueFull }
 			for range 2000 {
 				if load.hasConnectedClients {
 					l.recordAccept(600*time.Millisecond, false)

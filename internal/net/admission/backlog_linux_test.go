@@ -22,7 +22,7 @@ func TestHealthCheckConnectsDuringAnAcceptLimit(t *testing.T) {
 		return err
 	}
 	l := newTestController().accepts
-	l.listener, l.acceptsPerSecond = listener, 80
+	l.listeners, l.acceptsPerSecond = []*net.TCPListener{listener}, 80
 	l.endWindow()
 	require.False(t, isListenQueueFull(listener))
 	for range minBacklog + 1 {

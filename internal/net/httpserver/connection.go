@@ -146,7 +146,7 @@ func (c *connection) serveRequest() bool {
 	if err == nil {
 		c.server.config.Handler.ServeHTTP(&c.response, request)
 	} else {
-		httpapi.WriteError(&c.response, err)
+		c.server.config.WriteRefusal(&c.response, err)
 	}
 	isAnswered := !c.isHijacked && c.response.finish() == nil
 	c.endAccessRecord()

@@ -138,13 +138,14 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 		}
 	}
 	expectation := request.Header.Get("Expect")
-	if expectation != "" && !strings.EqualFold(expectation, "100-continue") {
+	expectsContinue := strings.EqualFold(expectation, "100-continue")
+	if expectation != "" && !expectsContinue && !config.IgnoresUnknownExpectations {
 		return nil, http.StatusExpectationFailed, fmt.Errorf("expectation %q is not supported", expectation)
 	}
 	request = request.WithContext(c.template.Context())
 	request.RemoteAddr, request.TLS = c.template.RemoteAddr, c.template.TLS
 	c.attachBody(request)
-	c.body.awaitsContinue = expectation != "" && request.ProtoMinor > 0 && request.ContentLength != 0
+	c.body.awaitsContinue = expectsContinue && request.ProtoMinor > 0 && request.ContentLength != 0
 	return request, 0, nil
 }
 

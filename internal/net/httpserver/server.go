@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/process/accesslog"
 )
@@ -33,7 +34,7 @@ const (
 	shutdownPollInterval = 10 * time.Millisecond
 )
 
-// Config describes a server. All fields but TLS are required.
+// Config describes a server. All fields but TLS are required, unless they have a default.
 type Config struct {
 	// AccessLog is nil for none.
 	AccessLog *accesslog.Log
@@ -43,6 +44,10 @@ type Config struct {
 	// Admission limits the connections, and the requests by the result of Prioritize.
 	Admission  *admission.Controller
 	Prioritize func(*http.Request) admission.Priority
+	// WriteRefusal answers a request that is not admitted. The default is httpapi.WriteError.
+	WriteRefusal func(http.ResponseWriter, error)
+	// IgnoresUnknownExpectations serves a request whose Expect is not 100-continue. By default it gets 417.
+	IgnoresUnknownExpectations bool
 	// MaxHeaderBytes bounds the request line and headers. It must be at least 8 KiB.
 	MaxHeaderBytes int
 	// HeaderTimeout bounds the TLS handshake, and the time from a request's first byte to the end of its headers.
@@ -71,6 +76,9 @@ type Server struct {
 
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
+	if config.WriteRefusal == nil {
+		config.WriteRefusal = httpapi.WriteError
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{
 		config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{}), writeCheckLimit: maxWriteCheckCount,

@@ -16,13 +16,15 @@ import (
 )
 
 // Config has the flags that metadata nodes and volume servers share. A gateway is no member of the
-// cluster, and sets only Listen, the public certificate and ProcessConfig.
+// cluster, and sets only the listen addresses, the public certificate and ProcessConfig.
 type Config struct {
 	File      config.File `name:"config" short:"c" type:"rawpath" placeholder:"FILE" help:"TOML file whose keys are these flags."`
 	ClusterID string      `required:"" placeholder:"ID" help:"Name of the cluster. A peer or a disk with another id is refused."`
 	Address   string      `required:"" placeholder:"HOST[:PORT]" help:"Address at which other nodes reach this node."`
 	Metadata  []string    `required:"" placeholder:"HOST[:PORT]" help:"Addresses of all metadata nodes, in the same order on each of them."`
 	Listen    string      `placeholder:"[IP]:PORT" help:"Address to listen on, such as :9333 for all interfaces. Default: --address."`
+	// SecondaryListen is the address of a SecondaryService, or empty.
+	SecondaryListen string `kong:"-"`
 
 	CAFile         string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate authority of the cluster."`
 	CertFile       string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate of this node."`

@@ -17,17 +17,17 @@ func (n *Node) openListener() (net.Listener, error) {
 	if n.Listen != nil {
 		return n.Listen()
 	}
-	return listen(n.Config)
+	return listen(n.Config, n.Config.Listen)
 }
 
 // listen refuses an address beyond loopback unless the node has credentials.
-func listen(c *Config) (net.Listener, error) {
-	address, err := net.ResolveTCPAddr("tcp", c.Listen)
+func listen(c *Config, listenAddress string) (net.Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", listenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen address: %w", err)
 	}
 	if !address.IP.IsLoopback() && !c.hasCredentials() {
-		return nil, fmt.Errorf("refusing to listen on %s without credentials, because other machines can reach it; \"smalti init\" generates them", c.Listen)
+		return nil, fmt.Errorf("refusing to listen on %s without credentials, because other machines can reach it; \"smalti init\" generates them", listenAddress)
 	}
 	config := net.ListenConfig{Control: configureListeningSocket}
 	config.SetMultipathTCP(false) // The sockets of such a listener do not inherit its options.

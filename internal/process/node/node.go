@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -124,13 +125,22 @@ func (n *Node) reloadCredentials(service Service) error {
 }
 
 func (n *Node) serve(ctx context.Context, listener net.Listener, environment Environment, h *handler) error {
-	server := n.newHTTPServer(h, environment.Admission)
-	defer server.Close()
+	endpoints := []endpoint{{httpserver.New(n.newServerConfig(h, environment.Admission)), listener}}
+	if n.Config.SecondaryListen != "" {
+		secondary, err := n.openSecondaryEndpoint(h, environment.Admission)
+		if err != nil {
+			return err
+		}
+		endpoints = append(endpoints, secondary)
+	}
 	serviceCtx, stopService := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopService()
-	serviceResult, serverResult := make(chan error, 1), make(chan error, 1)
+	serviceResult, serverResult := make(chan error, 1), make(chan error, len(endpoints))
 	go func() { serviceResult <- h.service.Run(serviceCtx) }()
-	go func() { serverResult <- server.Serve(listener) }()
+	for _, endpoint := range endpoints {
+		defer endpoint.server.Close()
+		go func() { serverResult <- endpoint.server.Serve(endpoint.listener) }()
+	}
 	go n.diagnoseStartup(serviceCtx, h.service, environment.Peers)
 	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
 		"tls", n.Config.hasCredentials(), "version", version.Get())
@@ -151,7 +161,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 			serviceErr := <-serviceResult
 			return errors.Join(fmt.Errorf("accept connections: %w", err), serviceErr)
 		case <-ctx.Done():
-			n.drain(h, server)
+			n.drain(h, endpoints)
 			stopService()
 			if err := <-serviceResult; !errors.Is(err, context.Canceled) {
 				return err
@@ -162,7 +172,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 }
 
 // drain steers new requests to other nodes, and waits for those in progress.
-func (n *Node) drain(h *handler, server *httpserver.Server) {
+func (n *Node) drain(h *handler, endpoints []endpoint) {
 	n.Logger.Info("shutting down")
 	n.announceShutdown()
 	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
@@ -171,10 +181,16 @@ func (n *Node) drain(h *handler, server *httpserver.Server) {
 	// Drain can wait for long transfers of peers, and a request that started meanwhile would lack the time to finish.
 	defer time.AfterFunc(refusalDelay, func() { h.isRefusing.Store(true) }).Stop()
 	h.service.Drain(ctx)
-	if err := server.Shutdown(ctx); err != nil {
-		n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)
-		_ = server.Close()
+	var shutdowns sync.WaitGroup
+	for _, endpoint := range endpoints {
+		shutdowns.Go(func() {
+			if err := endpoint.server.Shutdown(ctx); err != nil {
+				n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)
+				_ = endpoint.server.Close()
+			}
+		})
 	}
+	shutdowns.Wait()
 }
 
 func (n *Node) newRegistry() *prometheus.Registry {

@@ -18,7 +18,7 @@ const (
 	idleTimeout    = 30 * time.Second
 )
 
-func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Controller) *httpserver.Server {
+func (n *Node) newServerConfig(handler http.Handler, controller *admission.Controller) httpserver.Config {
 	config := httpserver.Config{
 		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
 		Admission: controller, Prioritize: n.prioritizeRequest, MaxHeaderBytes: maxHeaderBytes,
@@ -27,7 +27,7 @@ func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Control
 	if n.credentials.serverTLS.Load() != nil {
 		config.TLS = &tls.Config{GetConfigForClient: n.credentials.selectServerTLS}
 	}
-	return httpserver.New(config)
+	return config
 }
 
 func (n *Node) prioritizeRequest(r *http.Request) admission.Priority {
