@@ -38,7 +38,7 @@ func TestCheckNamesTheInvalidField(t *testing.T) {
 		`put_object {name: "a" content {MD5 size: 1}}`:                               "file_id has 0 bytes, expected 17",
 		`put_object {name: "a" content {MD5 file_id: "x"}}`:                          "the file_id of empty content has 1 bytes",
 		`put_object {name: "a" content {MD5 checksum {algorithm: SHA1}}}`:            "checksum.value has 0 bytes, expected 20",
-		`put_object {name: "a" content {MD5 checksum {algorithm: 99}}}`:               "checksum.algorithm 99 is unknown",
+		`put_object {name: "a" content {MD5 checksum {algorithm: 99}}}`:              "checksum.algorithm 99 is unknown",
 		`put_object {name: "a" content {MD5} metadata {content_type: "LONG"}}`:       "the size of metadata is 20004",
 		`update_object {name: "a" checksum {}}`:                                      "checksum requires condition.version",
 		`create_upload {multipart {} resumable {}}`:                                  "exactly one of multipart and resumable",
