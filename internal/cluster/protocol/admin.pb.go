@@ -72,8 +72,10 @@ type ClusterStatus struct {
 	AreImportsBlocked bool `protobuf:"varint,31,opt,name=are_imports_blocked,json=areImportsBlocked,proto3" json:"are_imports_blocked,omitempty"`
 	// Unless empty, why no client is served, with the command that advances the migration.
 	MigrationError string `protobuf:"bytes,40,opt,name=migration_error,json=migrationError,proto3" json:"migration_error,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The collections that have a volume, sorted by name.
+	Collections   []*CollectionStatus `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -286,6 +288,13 @@ func (x *ClusterStatus) GetMigrationError() string {
 		return x.MigrationError
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetCollections() []*CollectionStatus {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
 }
 
 // Redundancy divides the degraded volumes that have live files by their copies: the
@@ -1827,7 +1836,7 @@ var File_internal_cluster_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a(internal/cluster/protocol/metadata.proto\"\xac\t\n" +
+	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf1\t\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1859,7 +1868,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
 	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\x12'\n" +
-	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\"\x98\x02\n" +
+	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\x12C\n" +
+	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"\x98\x02\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
@@ -2034,32 +2044,34 @@ var file_internal_cluster_protocol_admin_proto_goTypes = []any{
 	(*CompactionTarget)(nil),          // 18: smalti.protocol.CompactionTarget
 	(*CompactResponse)(nil),           // 19: smalti.protocol.CompactResponse
 	(*PauseRequest)(nil),              // 20: smalti.protocol.PauseRequest
-	(*Location)(nil),                  // 21: smalti.protocol.Location
-	(DiskHealth)(0),                   // 22: smalti.protocol.DiskHealth
-	(VolumeState)(0),                  // 23: smalti.protocol.VolumeState
+	(*CollectionStatus)(nil),          // 21: smalti.protocol.CollectionStatus
+	(*Location)(nil),                  // 22: smalti.protocol.Location
+	(DiskHealth)(0),                   // 23: smalti.protocol.DiskHealth
+	(VolumeState)(0),                  // 24: smalti.protocol.VolumeState
 }
 var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	2,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
 	1,  // 1: smalti.protocol.ClusterStatus.redundancy:type_name -> smalti.protocol.Redundancy
 	5,  // 2: smalti.protocol.ClusterStatus.moves:type_name -> smalti.protocol.Move
 	6,  // 3: smalti.protocol.ClusterStatus.compactions:type_name -> smalti.protocol.Compaction
-	21, // 4: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
-	4,  // 5: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
-	3,  // 6: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
-	22, // 7: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
-	9,  // 8: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
-	23, // 9: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
-	10, // 10: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
-	5,  // 11: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
-	18, // 12: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 13: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
-	18, // 14: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 15: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 4: smalti.protocol.ClusterStatus.collections:type_name -> smalti.protocol.CollectionStatus
+	22, // 5: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
+	4,  // 6: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
+	3,  // 7: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
+	23, // 8: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
+	9,  // 9: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
+	24, // 10: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
+	10, // 11: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
+	5,  // 12: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
+	18, // 13: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 14: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
+	18, // 15: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 16: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_admin_proto_init() }
@@ -2067,6 +2079,7 @@ func file_internal_cluster_protocol_admin_proto_init() {
 	if File_internal_cluster_protocol_admin_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
 	file_internal_cluster_protocol_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

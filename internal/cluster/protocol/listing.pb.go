@@ -30,8 +30,10 @@ type ListFilesRequest struct {
 	Start uint64 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Of ListFiles: omit the files that a replica is known to hold, unless its disk is declared lost.
 	OmitsHeldFiles bool `protobuf:"varint,2,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of ListFiles: list only this collection. Without it, all but the reserved collections are listed.
+	Collection    *string `protobuf:"bytes,50,opt,name=collection,proto3,oneof" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFilesRequest) Reset() {
@@ -76,6 +78,13 @@ func (x *ListFilesRequest) GetOmitsHeldFiles() bool {
 		return x.OmitsHeldFiles
 	}
 	return false
+}
+
+func (x *ListFilesRequest) GetCollection() string {
+	if x != nil && x.Collection != nil {
+		return *x.Collection
+	}
+	return ""
 }
 
 type ListFilesResponse struct {
@@ -286,10 +295,14 @@ var File_internal_cluster_protocol_listing_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"R\n" +
+	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"\x86\x01\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12(\n" +
-	"\x10omits_held_files\x18\x02 \x01(\bR\x0eomitsHeldFiles\"\xb5\x02\n" +
+	"\x10omits_held_files\x18\x02 \x01(\bR\x0eomitsHeldFiles\x12#\n" +
+	"\n" +
+	"collection\x182 \x01(\tH\x00R\n" +
+	"collection\x88\x01\x01B\r\n" +
+	"\v_collection\"\xb5\x02\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
@@ -339,6 +352,7 @@ func file_internal_cluster_protocol_listing_proto_init() {
 	if File_internal_cluster_protocol_listing_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_listing_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -247,7 +247,11 @@ type AssignRequest struct {
 	IdCount    uint32                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
 	BatchCount uint32                 `protobuf:"varint,2,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
 	// Unless empty, the volumes have a replica in this rack, which is listed first.
-	Rack          string `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Rack string `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Empty for the default collection.
+	Collection string `protobuf:"bytes,50,opt,name=collection,proto3" json:"collection,omitempty"`
+	// 0 selects the ttl of the collection.
+	TtlSeconds    uint32 `protobuf:"varint,51,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,11 +307,27 @@ func (x *AssignRequest) GetRack() string {
 	return ""
 }
 
+func (x *AssignRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *AssignRequest) GetTtlSeconds() uint32 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
 // AssignResponse holds between 1 and id_count ids.
 type AssignResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*AssignedRun         `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	ExpiresAtUnix int64                  `protobuf:"varint,2,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
+	// Set if the request had a collection or a ttl. Release 0.3.0 ignores both.
+	HonorsClass   bool `protobuf:"varint,50,opt,name=honors_class,json=honorsClass,proto3" json:"honors_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +374,13 @@ func (x *AssignResponse) GetExpiresAtUnix() int64 {
 		return x.ExpiresAtUnix
 	}
 	return 0
+}
+
+func (x *AssignResponse) GetHonorsClass() bool {
+	if x != nil {
+		return x.HonorsClass
+	}
+	return false
 }
 
 // AssignedRun is a sequence of ids of one volume: id i has the key
@@ -989,7 +1016,9 @@ type Volume struct {
 	// Saved files whose ids a diverged history deleted. Their tombstones from before the recovery are void. From cluster version 3 on.
 	DisputedKeys []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
 	// An operator has waived the promises for the volume, so its disputed keys are served. From cluster version 4 on.
-	IsWaived      bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	IsWaived      bool          `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	Class         *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
+	ExpiryMarks   []*ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1165,20 @@ func (x *Volume) GetIsWaived() bool {
 	return false
 }
 
+func (x *Volume) GetClass() *VolumeClass {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
+func (x *Volume) GetExpiryMarks() []*ExpiryMark {
+	if x != nil {
+		return x.ExpiryMarks
+	}
+	return nil
+}
+
 type VolumeMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1277,9 +1320,11 @@ type SyncRequest struct {
 	Registration uint64 `protobuf:"varint,3,opt,name=registration,proto3" json:"registration,omitempty"`
 	ProcessId    []byte `protobuf:"bytes,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// See WitnessRequest.
-	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenHistory []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
+	// The highest Collection.revision that the server has.
+	CollectionRevision uint64 `protobuf:"varint,50,opt,name=collection_revision,json=collectionRevision,proto3" json:"collection_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -1347,6 +1392,13 @@ func (x *SyncRequest) GetSeenHistory() []*history.Position {
 	return nil
 }
 
+func (x *SyncRequest) GetCollectionRevision() uint64 {
+	if x != nil {
+		return x.CollectionRevision
+	}
+	return 0
+}
+
 // SyncResponse may repeat changes. Responses may be applied in any order.
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1371,7 +1423,11 @@ type SyncResponse struct {
 	// The cluster version, which is at least the format of every listed volume; 0 means 1.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
-	History       *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
+	History *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
+	// The highest Collection.revision. A server that has a lower one calls Sync.
+	CollectionRevision uint64 `protobuf:"varint,50,opt,name=collection_revision,json=collectionRevision,proto3" json:"collection_revision,omitempty"`
+	// The collections that changed after the request's collection_revision. A HeartbeatResponse has none.
+	Collections   []*Collection `protobuf:"bytes,51,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1535,20 @@ func (x *SyncResponse) GetClusterVersion() uint32 {
 func (x *SyncResponse) GetHistory() *history.Position {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetCollectionRevision() uint64 {
+	if x != nil {
+		return x.CollectionRevision
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetCollections() []*Collection {
+	if x != nil {
+		return x.Collections
 	}
 	return nil
 }
@@ -3115,18 +3185,24 @@ var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\"K\n" +
+	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\"K\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
-	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"_\n" +
+	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"\xa0\x01\n" +
 	"\rAssignRequest\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\rR\aidCount\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\rR\n" +
 	"batchCount\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack\"j\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x1e\n" +
+	"\n" +
+	"collection\x182 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vttl_seconds\x183 \x01(\rR\n" +
+	"ttlSeconds\"\x8d\x01\n" +
 	"\x0eAssignResponse\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.smalti.protocol.AssignedRunR\x04runs\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xe9\x01\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\x12!\n" +
+	"\fhonors_class\x182 \x01(\bR\vhonorsClass\"\xe9\x01\n" +
 	"\vAssignedRun\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\rR\bfirstKey\x12\x12\n" +
@@ -3182,7 +3258,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
-	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\x89\x05\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xfd\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3200,7 +3276,9 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xde\x02\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x122\n" +
+	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +
+	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xde\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -3212,14 +3290,15 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
 	"\breplaces\x18\x0f \x01(\rR\breplaces\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaivedJ\x04\b\x06\x10\a\"\xbd\x01\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaivedJ\x04\b\x06\x10\a\"\xee\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +
 	"\fregistration\x18\x03 \x01(\x04R\fregistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xc9\x03\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\x12/\n" +
+	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\"\xb9\x04\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -3233,7 +3312,9 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12heartbeat_sequence\x18\b \x01(\x04R\x11heartbeatSequence\x12'\n" +
 	"\x0fheartbeat_nonce\x18\t \x01(\x06R\x0eheartbeatNonce\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc3\x01\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\x12/\n" +
+	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\x12=\n" +
+	"\vcollections\x183 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollections\"\xc3\x01\n" +
 	"\x12ListVolumesRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12!\n" +
@@ -3440,6 +3521,9 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*FencedDisk)(nil),            // 42: smalti.protocol.FencedDisk
 	(*ImportState)(nil),           // 43: smalti.protocol.ImportState
 	(*ImportSettings)(nil),        // 44: smalti.protocol.ImportSettings
+	(*VolumeClass)(nil),           // 45: smalti.protocol.VolumeClass
+	(*ExpiryMark)(nil),            // 46: smalti.protocol.ExpiryMark
+	(*Collection)(nil),            // 47: smalti.protocol.Collection
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3458,39 +3542,42 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	13, // 13: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
 	43, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
 	44, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	3,  // 16: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	39, // 17: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 18: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	39, // 19: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	39, // 20: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 21: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	39, // 22: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 23: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 24: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	39, // 25: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	15, // 26: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	44, // 27: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	39, // 28: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 29: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	39, // 30: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	39, // 31: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	26, // 32: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	39, // 33: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	27, // 34: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	39, // 35: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	30, // 36: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 37: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 38: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 39: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	39, // 40: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 41: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 42: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	39, // 43: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	45, // 16: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
+	46, // 17: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	3,  // 18: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	39, // 19: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 20: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	39, // 21: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	47, // 22: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	39, // 23: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 24: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	39, // 25: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 26: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 27: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	39, // 28: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	15, // 29: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	44, // 30: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	39, // 31: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 32: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	39, // 33: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	39, // 34: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	26, // 35: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	39, // 36: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	27, // 37: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	39, // 38: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	30, // 39: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 40: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 41: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 42: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	39, // 43: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 44: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 45: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	39, // 46: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3498,6 +3585,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	if File_internal_cluster_protocol_metadata_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
 	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}

@@ -105,7 +105,9 @@ type RecoverySource struct {
 	// Of a metadata node that is not intact, although it has not halted.
 	IsRecovering bool `protobuf:"varint,13,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// Of a metadata node whose process started without a log. Any position is that of a log which it has copied since.
-	StartedEmpty  bool `protobuf:"varint,16,opt,name=started_empty,json=startedEmpty,proto3" json:"started_empty,omitempty"`
+	StartedEmpty bool `protobuf:"varint,16,opt,name=started_empty,json=startedEmpty,proto3" json:"started_empty,omitempty"`
+	// Of any source: the newest settings that it knows.
+	Collections   []*Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *RecoverySource) GetStartedEmpty() bool {
 		return x.StartedEmpty
 	}
 	return false
+}
+
+func (x *RecoverySource) GetCollections() []*Collection {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
 }
 
 // ServerList has the volume servers that had a working disk or a replica at a position. Every disk stores one, from cluster version 4 on.
@@ -1675,7 +1684,7 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\x85\x06\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xc4\x06\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
@@ -1695,7 +1704,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\x12+\n" +
 	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\x12#\n" +
 	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
-	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmptyJ\x04\b\n" +
+	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\x12=\n" +
+	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\n" +
 	"\x10\v\"\x93\x01\n" +
 	"\n" +
 	"ServerList\x124\n" +
@@ -1863,8 +1873,9 @@ var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(*Location)(nil),                  // 23: smalti.protocol.Location
 	(*DiskStatus)(nil),                // 24: smalti.protocol.DiskStatus
 	(*DiskOffer)(nil),                 // 25: smalti.protocol.DiskOffer
-	(*Volume)(nil),                    // 26: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 27: smalti.protocol.PinnedDigest
+	(*Collection)(nil),                // 26: smalti.protocol.Collection
+	(*Volume)(nil),                    // 27: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 28: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
 	21, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
@@ -1874,21 +1885,22 @@ var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
 	24, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
 	25, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
 	6,  // 6: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	21, // 7: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
-	3,  // 8: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	21, // 9: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
-	9,  // 10: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	26, // 11: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	10, // 12: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	11, // 13: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	27, // 14: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 15: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	21, // 16: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	26, // 7: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
+	21, // 8: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	3,  // 9: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
+	21, // 10: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	9,  // 11: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	27, // 12: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	10, // 13: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	11, // 14: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	28, // 15: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 16: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	21, // 17: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -1896,6 +1908,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 	if File_internal_cluster_protocol_recovery_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()

@@ -233,6 +233,13 @@ func (m *PersistCatalogsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CollectionRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsMigrated {
 		i--
 		if m.IsMigrated {
@@ -335,6 +342,9 @@ func (m *PersistCatalogsRequest) SizeVT() (n int) {
 	}
 	if m.IsMigrated {
 		n += 2
+	}
+	if m.CollectionRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CollectionRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -830,6 +840,25 @@ func (m *PersistCatalogsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionRevision", wireType)
+			}
+			m.CollectionRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectionRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1346,6 +1375,25 @@ func (m *PersistCatalogsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionRevision", wireType)
+			}
+			m.CollectionRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectionRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,9 +33,11 @@ type FileID struct {
 	Mac        uint64                 `protobuf:"fixed64,4,opt,name=mac,proto3" json:"mac,omitempty"`
 	BatchIndex uint32                 `protobuf:"varint,5,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	// The id can only be one of SeaweedFS. The other fields hold its 96 bits.
-	IsNeedle      bool `protobuf:"varint,6,opt,name=is_needle,json=isNeedle,proto3" json:"is_needle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNeedle bool `protobuf:"varint,6,opt,name=is_needle,json=isNeedle,proto3" json:"is_needle,omitempty"`
+	// In Get and Remove: the reserved collection of the file, or empty if it is in none. It needs the role of a client.
+	ReservedCollection string `protobuf:"bytes,50,opt,name=reserved_collection,json=reservedCollection,proto3" json:"reserved_collection,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FileID) Reset() {
@@ -110,6 +112,13 @@ func (x *FileID) GetIsNeedle() bool {
 	return false
 }
 
+func (x *FileID) GetReservedCollection() string {
+	if x != nil {
+		return x.ReservedCollection
+	}
+	return ""
+}
+
 type FileInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -119,7 +128,9 @@ type FileInfo struct {
 	ContentType    string `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	ModifiedAtUnix int64  `protobuf:"varint,5,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
 	// In the response to a Put with the id of a batch: the separately signed id.
-	SeparateId    *FileID `protobuf:"bytes,6,opt,name=separate_id,json=separateId,proto3" json:"separate_id,omitempty"`
+	SeparateId *FileID `protobuf:"bytes,6,opt,name=separate_id,json=separateId,proto3" json:"separate_id,omitempty"`
+	// In the response to a Get: the Cache-Control that follows from the collection, or empty.
+	CacheControl  string `protobuf:"bytes,50,opt,name=cache_control,json=cacheControl,proto3" json:"cache_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +205,13 @@ func (x *FileInfo) GetSeparateId() *FileID {
 		return x.SeparateId
 	}
 	return nil
+}
+
+func (x *FileInfo) GetCacheControl() string {
+	if x != nil {
+		return x.CacheControl
+	}
+	return ""
 }
 
 type PutRequest struct {
@@ -283,10 +301,12 @@ func (x *PutRequest) GetModifiedAtUnix() int64 {
 
 // GetRequest reads the bytes [offset, offset+length), clamped to the file.
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *FileID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *FileID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// For a file of a private collection.
+	ReadToken     string `protobuf:"bytes,50,opt,name=read_token,json=readToken,proto3" json:"read_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +360,13 @@ func (x *GetRequest) GetLength() uint64 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *GetRequest) GetReadToken() string {
+	if x != nil {
+		return x.ReadToken
+	}
+	return ""
 }
 
 // GetResponse has no content if the clamped range exceeds MaxInlineSize; the
@@ -444,7 +471,7 @@ var File_internal_cluster_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\xac\x01\n" +
+	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\xdd\x01\n" +
 	"\x06FileID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x19\n" +
 	"\bbase_key\x18\x02 \x01(\rR\abaseKey\x12\x1f\n" +
@@ -453,7 +480,8 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\x03mac\x18\x04 \x01(\x06R\x03mac\x12\x1f\n" +
 	"\vbatch_index\x18\x05 \x01(\rR\n" +
 	"batchIndex\x12\x1b\n" +
-	"\tis_needle\x18\x06 \x01(\bR\bisNeedle\"\xd5\x01\n" +
+	"\tis_needle\x18\x06 \x01(\bR\bisNeedle\x12/\n" +
+	"\x13reserved_collection\x182 \x01(\tR\x12reservedCollection\"\xfa\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +
@@ -461,7 +489,8 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12(\n" +
 	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\x128\n" +
 	"\vseparate_id\x18\x06 \x01(\v2\x17.smalti.protocol.FileIDR\n" +
-	"separateId\"\xc6\x01\n" +
+	"separateId\x12#\n" +
+	"\rcache_control\x182 \x01(\tR\fcacheControl\"\xc6\x01\n" +
 	"\n" +
 	"PutRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x14\n" +
@@ -469,12 +498,14 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x18\n" +
 	"\acontent\x18\x05 \x01(\fR\acontent\x12(\n" +
-	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"e\n" +
+	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"\x84\x01\n" +
 	"\n" +
 	"GetRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"V\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x1d\n" +
+	"\n" +
+	"read_token\x182 \x01(\tR\treadToken\"V\n" +
 	"\vGetResponse\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.smalti.protocol.FileInfoR\x04info\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"$\n" +

@@ -158,6 +158,8 @@ type Update struct {
 	ImportSettings *protocol.ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// Additions to Entry.pinned_digests, by volume<<32 | key.
 	PinnedDigests map[uint64][]byte `protobuf:"bytes,7,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From cluster version 4 on. For each name, the highest revision in the file holds.
+	Collections   []*protocol.Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Update) GetPinnedDigests() map[uint64][]byte {
 	return nil
 }
 
+func (x *Update) GetCollections() []*protocol.Collection {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
 // MarkList has commit marks, in parallel arrays. A mark is the first 4 bytes of the committed content's digest, or 1 if those are 0.
 type MarkList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +315,7 @@ var File_internal_disk_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf3\x03\n" +
+	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf3\x03\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -320,7 +329,7 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x04\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
@@ -330,7 +339,8 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x06R\n" +
 	"generation\x12H\n" +
 	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12P\n" +
-	"\x0epinned_digests\x18\a \x03(\v2).smalti.catalog.Update.PinnedDigestsEntryR\rpinnedDigests\x1a@\n" +
+	"\x0epinned_digests\x18\a \x03(\v2).smalti.catalog.Update.PinnedDigestsEntryR\rpinnedDigests\x12=\n" +
+	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollections\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"L\n" +
@@ -362,6 +372,7 @@ var file_internal_disk_catalog_catalog_proto_goTypes = []any{
 	(*protocol.ImportState)(nil),    // 6: smalti.protocol.ImportState
 	(*history.Position)(nil),        // 7: smalti.history.Position
 	(*protocol.ImportSettings)(nil), // 8: smalti.protocol.ImportSettings
+	(*protocol.Collection)(nil),     // 9: smalti.protocol.Collection
 }
 var file_internal_disk_catalog_catalog_proto_depIdxs = []int32{
 	5, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
@@ -372,11 +383,12 @@ var file_internal_disk_catalog_catalog_proto_depIdxs = []int32{
 	2, // 5: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
 	8, // 6: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
 	4, // 7: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 8: smalti.catalog.Update.collections:type_name -> smalti.protocol.Collection
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_disk_catalog_catalog_proto_init() }

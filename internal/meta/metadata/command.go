@@ -136,14 +136,15 @@ func IsDeleteConflictKey(key uint64) bool {
 
 // The field numbers of the only kinds of Command that have conflict keys.
 const (
-	deleteFilesField      = 2
-	registerServerField   = 5
-	changeVolumesField    = 9
-	configureImportsField = 11
-	changeImportField     = 12
+	deleteFilesField         = 2
+	registerServerField      = 5
+	changeVolumesField       = 9
+	configureImportsField    = 11
+	changeImportField        = 12
+	configureCollectionField = 50
 )
 
-// AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set or an import,
+// AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set, an import or a collection,
 // and takeovers of a disk have keys. The other commands change nothing that a lookup
 // of an existing file returns, so no read waits for their position in the order.
 func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
@@ -160,6 +161,8 @@ func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 		}
 	case configureImportsField:
 		keys = append(keys, ImportSettingsConflictKey)
+	case configureCollectionField:
+		keys = append(keys, CollectionsConflictKey)
 	case changeImportField:
 		if request := s.decode(encoded).GetChangeImport().GetRequest(); changesImportLookups(request.GetAction()) {
 			keys = append(keys, VolumeConflictKey(request.GetSource()))

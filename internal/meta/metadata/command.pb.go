@@ -102,6 +102,8 @@ const (
 	VolumeChange_ACCEPT_LOSS VolumeChange_Action = 9
 	// From cluster version 4 on: replica, a removed initial voter, has no uncommitted copy except of retained_keys.
 	VolumeChange_CLEAR_VOTER VolumeChange_Action = 10
+	// From cluster version 4 on, for a sealed volume: every key below expiry.end_key expires no later than expiry says.
+	VolumeChange_LIMIT_EXPIRY VolumeChange_Action = 50
 )
 
 // Enum value maps for VolumeChange_Action.
@@ -118,6 +120,7 @@ var (
 		8:  "DROP",
 		9:  "ACCEPT_LOSS",
 		10: "CLEAR_VOTER",
+		50: "LIMIT_EXPIRY",
 	}
 	VolumeChange_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -131,6 +134,7 @@ var (
 		"DROP":               8,
 		"ACCEPT_LOSS":        9,
 		"CLEAR_VOTER":        10,
+		"LIMIT_EXPIRY":       50,
 	}
 )
 
@@ -213,7 +217,7 @@ func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeclareLoss_Step.Descriptor instead.
 func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
@@ -237,6 +241,7 @@ type Command struct {
 	//	*Command_ConfigureImports
 	//	*Command_ChangeImport
 	//	*Command_DeclareLoss
+	//	*Command_ConfigureCollection
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -414,6 +419,15 @@ func (x *Command) GetDeclareLoss() *DeclareLoss {
 	return nil
 }
 
+func (x *Command) GetConfigureCollection() *ConfigureCollection {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ConfigureCollection); ok {
+			return x.ConfigureCollection
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -480,6 +494,10 @@ type Command_DeclareLoss struct {
 	DeclareLoss *DeclareLoss `protobuf:"bytes,20,opt,name=declare_loss,json=declareLoss,proto3,oneof"`
 }
 
+type Command_ConfigureCollection struct {
+	ConfigureCollection *ConfigureCollection `protobuf:"bytes,50,opt,name=configure_collection,json=configureCollection,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -509,6 +527,8 @@ func (*Command_ConfigureImports) isCommand_Kind() {}
 func (*Command_ChangeImport) isCommand_Kind() {}
 
 func (*Command_DeclareLoss) isCommand_Kind() {}
+
+func (*Command_ConfigureCollection) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -971,6 +991,7 @@ type NewVolume struct {
 	Secret         []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	SizeLimitBytes uint64                 `protobuf:"varint,2,opt,name=size_limit_bytes,json=sizeLimitBytes,proto3" json:"size_limit_bytes,omitempty"`
 	Replicas       []*Placement           `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Class          *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1022,6 +1043,13 @@ func (x *NewVolume) GetSizeLimitBytes() uint64 {
 func (x *NewVolume) GetReplicas() []*Placement {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NewVolume) GetClass() *protocol.VolumeClass {
+	if x != nil {
+		return x.Class
 	}
 	return nil
 }
@@ -1100,8 +1128,11 @@ func (x *Placement) GetOvercommitBytes() uint64 {
 // GrantKeyRanges advances the key counters of writable volumes. Its result is a
 // []KeyRange, without the requests that got no key.
 type GrantKeyRanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*KeyRequest          `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*KeyRequest          `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// For volumes with a ttl: the expiry of the keys, and a time that has passed.
+	ExpiresAtUnix int64 `protobuf:"varint,50,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
+	PastUnix      int64 `protobuf:"varint,51,opt,name=past_unix,json=pastUnix,proto3" json:"past_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1172,20 @@ func (x *GrantKeyRanges) GetRequests() []*KeyRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *GrantKeyRanges) GetExpiresAtUnix() int64 {
+	if x != nil {
+		return x.ExpiresAtUnix
+	}
+	return 0
+}
+
+func (x *GrantKeyRanges) GetPastUnix() int64 {
+	if x != nil {
+		return x.PastUnix
+	}
+	return 0
 }
 
 type KeyRequest struct {
@@ -1275,7 +1320,9 @@ type VolumeChange struct {
 	// With ACCEPT_LOSS: the replicas whose disks are declared lost.
 	WaivedReplicas []uint32 `protobuf:"varint,14,rep,packed,name=waived_replicas,json=waivedReplicas,proto3" json:"waived_replicas,omitempty"`
 	// With CLEAR_VOTER: the keys of which replica keeps uncommitted copies.
-	RetainedKeys  []uint32 `protobuf:"varint,15,rep,packed,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	RetainedKeys []uint32 `protobuf:"varint,15,rep,packed,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	// With LIMIT_EXPIRY.
+	Expiry        *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1416,13 @@ func (x *VolumeChange) GetWaivedReplicas() []uint32 {
 func (x *VolumeChange) GetRetainedKeys() []uint32 {
 	if x != nil {
 		return x.RetainedKeys
+	}
+	return nil
+}
+
+func (x *VolumeChange) GetExpiry() *protocol.ExpiryMark {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -1570,6 +1624,60 @@ func (x *ConfigureImports) GetBaseRevision() uint64 {
 	return 0
 }
 
+// ConfigureCollection creates or changes a collection, from cluster version 4 on. Its result is nil or an error.
+type ConfigureCollection struct {
+	state   protoimpl.MessageState               `protogen:"open.v1"`
+	Request *protocol.ConfigureCollectionRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// As in ConfigureImports.
+	BaseRevision  uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureCollection) Reset() {
+	*x = ConfigureCollection{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureCollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureCollection) ProtoMessage() {}
+
+func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureCollection.ProtoReflect.Descriptor instead.
+func (*ConfigureCollection) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ConfigureCollection) GetRequest() *protocol.ConfigureCollectionRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ConfigureCollection) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
+}
+
 // ChangeImport changes the state of a reserved volume. Its result is an ImportResult.
 type ChangeImport struct {
 	state   protoimpl.MessageState        `protogen:"open.v1"`
@@ -1582,7 +1690,7 @@ type ChangeImport struct {
 
 func (x *ChangeImport) Reset() {
 	*x = ChangeImport{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1702,7 @@ func (x *ChangeImport) String() string {
 func (*ChangeImport) ProtoMessage() {}
 
 func (x *ChangeImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1715,7 @@ func (x *ChangeImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeImport.ProtoReflect.Descriptor instead.
 func (*ChangeImport) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeImport) GetRequest() *protocol.ChangeImportRequest {
@@ -1638,7 +1746,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1758,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1771,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -1701,7 +1809,7 @@ type DeclareLoss struct {
 
 func (x *DeclareLoss) Reset() {
 	*x = DeclareLoss{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1821,7 @@ func (x *DeclareLoss) String() string {
 func (*DeclareLoss) ProtoMessage() {}
 
 func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1834,7 @@ func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
 func (*DeclareLoss) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeclareLoss) GetStep() DeclareLoss_Step {
@@ -1761,7 +1869,7 @@ var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xcc\b\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xa7\t\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1781,7 +1889,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestart\x12P\n" +
 	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
 	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImport\x12A\n" +
-	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLossB\x06\n" +
+	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12Y\n" +
+	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollectionB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -1819,18 +1928,21 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x06REMOVE\x10\x03\"w\n" +
 	"\rCreateVolumes\x120\n" +
 	"\x14expected_next_volume\x18\x01 \x01(\rR\x12expectedNextVolume\x124\n" +
-	"\avolumes\x18\x02 \x03(\v2\x1a.smalti.metadata.NewVolumeR\avolumes\"\x85\x01\n" +
+	"\avolumes\x18\x02 \x03(\v2\x1a.smalti.metadata.NewVolumeR\avolumes\"\xb9\x01\n" +
 	"\tNewVolume\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12(\n" +
 	"\x10size_limit_bytes\x18\x02 \x01(\x04R\x0esizeLimitBytes\x126\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1a.smalti.metadata.PlacementR\breplicas\"\x89\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1a.smalti.metadata.PlacementR\breplicas\x122\n" +
+	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\"\x89\x01\n" +
 	"\tPlacement\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12%\n" +
 	"\x0eheadroom_bytes\x18\x03 \x01(\x04R\rheadroomBytes\x12)\n" +
-	"\x10overcommit_bytes\x18\x04 \x01(\x04R\x0fovercommitBytes\"I\n" +
+	"\x10overcommit_bytes\x18\x04 \x01(\x04R\x0fovercommitBytes\"\x8e\x01\n" +
 	"\x0eGrantKeyRanges\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.smalti.metadata.KeyRequestR\brequests\"W\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.smalti.metadata.KeyRequestR\brequests\x12&\n" +
+	"\x0fexpires_at_unix\x182 \x01(\x03R\rexpiresAtUnix\x12\x1b\n" +
+	"\tpast_unix\x183 \x01(\x03R\bpastUnix\"W\n" +
 	"\n" +
 	"KeyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
@@ -1839,7 +1951,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\xa5\x04\n" +
+	"\x1c_expected_started_move_count\"\xec\x04\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1850,7 +1962,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
 	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\x12'\n" +
 	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\x12#\n" +
-	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\"\xc0\x01\n" +
+	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\x123\n" +
+	"\x06expiry\x182 \x01(\v2\x1b.smalti.protocol.ExpiryMarkR\x06expiry\"\xd2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +
@@ -1863,7 +1976,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x04DROP\x10\b\x12\x0f\n" +
 	"\vACCEPT_LOSS\x10\t\x12\x0f\n" +
 	"\vCLEAR_VOTER\x10\n" +
-	"\"\xa2\x02\n" +
+	"\x12\x10\n" +
+	"\fLIMIT_EXPIRY\x102\"\xa2\x02\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +
@@ -1879,6 +1993,9 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x13completes_migration\x18\x03 \x01(\bR\x12completesMigration\"{\n" +
 	"\x10ConfigureImports\x12B\n" +
 	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\x12#\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x81\x01\n" +
+	"\x13ConfigureCollection\x12E\n" +
+	"\arequest\x18\x01 \x01(\v2+.smalti.protocol.ConfigureCollectionRequestR\arequest\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x85\x01\n" +
 	"\fChangeImport\x12>\n" +
 	"\arequest\x18\x01 \x01(\v2$.smalti.protocol.ChangeImportRequestR\arequest\x125\n" +
@@ -1911,37 +2028,41 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
-	(ConfigureServer_Action)(0),              // 0: smalti.metadata.ConfigureServer.Action
-	(VolumeChange_Action)(0),                 // 1: smalti.metadata.VolumeChange.Action
-	(DeclareLoss_Step)(0),                    // 2: smalti.metadata.DeclareLoss.Step
-	(*Command)(nil),                          // 3: smalti.metadata.Command
-	(*CommitFiles)(nil),                      // 4: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),                      // 5: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                       // 6: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),                      // 7: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                       // 8: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),                   // 9: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),                  // 10: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),                    // 11: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                        // 12: smalti.metadata.NewVolume
-	(*Placement)(nil),                        // 13: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                   // 14: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                       // 15: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                    // 16: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                     // 17: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                 // 18: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                     // 19: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                 // 20: smalti.metadata.ConfigureImports
-	(*ChangeImport)(nil),                     // 21: smalti.metadata.ChangeImport
-	(*RecordRestart)(nil),                    // 22: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                      // 23: smalti.metadata.DeclareLoss
-	(*protocol.HeldKeys)(nil),                // 24: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),        // 25: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),         // 26: smalti.protocol.RegisterRequest
-	(*protocol.ConfigureImportsRequest)(nil), // 27: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ChangeImportRequest)(nil),     // 28: smalti.protocol.ChangeImportRequest
+	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
+	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
+	(DeclareLoss_Step)(0),                       // 2: smalti.metadata.DeclareLoss.Step
+	(*Command)(nil),                             // 3: smalti.metadata.Command
+	(*CommitFiles)(nil),                         // 4: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                         // 5: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                          // 6: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                         // 7: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                          // 8: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                      // 9: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                     // 10: smalti.metadata.ConfigureServer
+	(*CreateVolumes)(nil),                       // 11: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                           // 12: smalti.metadata.NewVolume
+	(*Placement)(nil),                           // 13: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                      // 14: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                          // 15: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                       // 16: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                        // 17: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                    // 18: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                        // 19: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                    // 20: smalti.metadata.ConfigureImports
+	(*ConfigureCollection)(nil),                 // 21: smalti.metadata.ConfigureCollection
+	(*ChangeImport)(nil),                        // 22: smalti.metadata.ChangeImport
+	(*RecordRestart)(nil),                       // 23: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 24: smalti.metadata.DeclareLoss
+	(*protocol.HeldKeys)(nil),                   // 25: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 26: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 27: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 28: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 29: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 30: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 31: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 32: smalti.protocol.ChangeImportRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	4,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -1955,30 +2076,34 @@ var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	16, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
 	18, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
 	19, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	22, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	23, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
 	20, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	21, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	23, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
-	24, // 15: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	7,  // 16: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	25, // 17: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	26, // 18: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 19: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	12, // 20: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	13, // 21: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	15, // 22: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	17, // 23: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 24: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	13, // 25: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	27, // 26: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	28, // 27: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	12, // 28: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	2,  // 29: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	24, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	21, // 15: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
+	25, // 16: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	7,  // 17: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	26, // 18: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	27, // 19: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 20: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	12, // 21: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	13, // 22: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	28, // 23: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	15, // 24: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	17, // 25: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 26: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	13, // 27: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	29, // 28: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	30, // 29: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	31, // 30: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	32, // 31: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	12, // 32: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	2,  // 33: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -2002,6 +2127,7 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ConfigureImports)(nil),
 		(*Command_ChangeImport)(nil),
 		(*Command_DeclareLoss)(nil),
+		(*Command_ConfigureCollection)(nil),
 	}
 	file_internal_meta_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_meta_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -2011,7 +2137,7 @@ func file_internal_meta_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

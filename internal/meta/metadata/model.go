@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -39,11 +40,14 @@ var (
 type Volume struct {
 	ID    uint32
 	State protocol.VolumeState
-	// Epoch grows with every change except a key grant.
+	// Epoch grows with every change except a key grant without an expiry.
 	Epoch  uint64
 	Secret [fileid.SecretSize]byte
 	// Format is the cluster version at the creation of the volume.
 	Format version.Cluster
+	// Class never changes.
+	Class       collection.Class
+	ExpiryMarks collection.Marks
 	// KeepsUncommitted is set if the log may have lost commits of the volume, so that a stored file
 	// without a commit may be a saved one.
 	KeepsUncommitted bool

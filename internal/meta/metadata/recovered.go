@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -73,6 +74,7 @@ type RecoveredCluster struct {
 	Settings       Settings
 	ImportSettings *protocol.ImportSettings
 	Loss           *LossRecord
+	Collections    *collection.Set
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -82,6 +84,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.nextVolume.Store(r.NextVolume)
 	c.lastRestart.Store(&RestartRecord{Count: 1, NextVolume: r.NextVolume}) // Every volume needs a confirmation.
 	c.loss.Store(r.Loss)
+	c.collections.Store(r.Collections)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
 	c.nextServer = uint32(len(r.Servers) + 1)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
@@ -101,6 +102,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.importSettings.Store(record.ImportSettings)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
+	r.collections.Store((*collection.Set)(nil).Merge(record.Collections...))
 	r.migration.Store(int32(record.Migration))
 	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
@@ -207,6 +209,7 @@ func (r *restorer) indexVolume(volume *Volume) {
 	r.volumeCounts[volume.State].Add(1)
 	if volume.State == Writable {
 		r.writable = append(r.writable, volume.ID)
+		r.indexClass(volume, true)
 	}
 	r.indexPart(volume, true)
 	if volume.isBusy() {
@@ -231,6 +234,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 		IsWaived: record.IsWaived, ClearedVoters: record.ClearedVoters,
+		Class: collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks,
 	}
 	for _, retained := range record.RetainedKeys {
 		volume.clearVoter(retained.Replica, retained.Keys)

@@ -205,7 +205,9 @@ type ClusterRecord struct {
 	// From cluster version 4 on.
 	Migration MigrationRecord `protobuf:"varint,40,opt,name=migration,proto3,enum=smalti.metadata.MigrationRecord" json:"migration,omitempty"`
 	// From cluster version 3 on.
-	AbsentParts   *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
+	AbsentParts *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
+	// From cluster version 4 on.
+	Collections   []*protocol.Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *ClusterRecord) GetMigration() MigrationRecord {
 func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
 	if x != nil {
 		return x.AbsentParts
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetCollections() []*protocol.Collection {
+	if x != nil {
+		return x.Collections
 	}
 	return nil
 }
@@ -1145,6 +1154,9 @@ type OrderedVolumeRecord struct {
 	IsWaived      bool                  `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	ClearedVoters uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
 	RetainedKeys  []*RetainedKeysRecord `protobuf:"bytes,19,rep,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	// So are these two.
+	Class         *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
+	ExpiryMarks   []*protocol.ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1313,20 @@ func (x *OrderedVolumeRecord) GetClearedVoters() uint32 {
 func (x *OrderedVolumeRecord) GetRetainedKeys() []*RetainedKeysRecord {
 	if x != nil {
 		return x.RetainedKeys
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetClass() *protocol.VolumeClass {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetExpiryMarks() []*protocol.ExpiryMark {
+	if x != nil {
+		return x.ExpiryMarks
 	}
 	return nil
 }
@@ -1647,7 +1673,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xeb\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xaa\x06\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1664,7 +1690,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12/\n" +
 	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12>\n" +
 	"\tmigration\x18( \x01(\x0e2 .smalti.metadata.MigrationRecordR\tmigration\x12E\n" +
-	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentPartsJ\x04\b\x10\x10\x11\"O\n" +
+	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\x12=\n" +
+	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
@@ -1738,7 +1765,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf4\x05\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xe8\x06\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1758,7 +1785,9 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12\x1b\n" +
 	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12%\n" +
 	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\x12H\n" +
-	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\"B\n" +
+	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\x122\n" +
+	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +
+	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"B\n" +
 	"\x12RetainedKeysRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xc8\x01\n" +
@@ -1836,11 +1865,14 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*HeldRecord)(nil),                // 18: smalti.metadata.HeldRecord
 	(*ReportRecord)(nil),              // 19: smalti.metadata.ReportRecord
 	(*protocol.ImportSettings)(nil),   // 20: smalti.protocol.ImportSettings
-	(*protocol.ListedServer)(nil),     // 21: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 22: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 23: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 24: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 25: smalti.protocol.ImportState
+	(*protocol.Collection)(nil),       // 21: smalti.protocol.Collection
+	(*protocol.ListedServer)(nil),     // 22: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 23: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 24: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 25: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 26: smalti.protocol.ImportState
+	(*protocol.VolumeClass)(nil),      // 27: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),       // 28: smalti.protocol.ExpiryMark
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -1850,25 +1882,28 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	21, // 7: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
-	2,  // 8: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	10, // 9: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	22, // 10: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	11, // 11: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	1,  // 12: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	15, // 13: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	19, // 14: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	18, // 15: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	23, // 16: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	24, // 17: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	17, // 18: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	25, // 19: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	16, // 20: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
+	22, // 8: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	2,  // 9: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	10, // 10: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	23, // 11: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	11, // 12: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	1,  // 13: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	15, // 14: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	19, // 15: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	18, // 16: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	24, // 17: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	25, // 18: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	17, // 19: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	26, // 20: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	16, // 21: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
+	27, // 22: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
+	28, // 23: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -55,6 +56,7 @@ type contents struct {
 	startedMoveCount atomic.Uint64
 	settings         atomic.Pointer[Settings]
 	importSettings   atomic.Pointer[protocol.ImportSettings]
+	collections      atomic.Pointer[collection.Set]
 	volumes          table[volumeEntry]
 	servers          table[serverEntry]
 	importParts      table[idSet] // by reserved id; each set is immutable
@@ -66,10 +68,11 @@ type contents struct {
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
 
-	indexMutex    sync.RWMutex
-	writable      idSet
-	busy          idSet
-	serverVolumes map[uint32]idSet
+	indexMutex      sync.RWMutex
+	writable        idSet
+	writableByClass map[collection.Class]idSet
+	busy            idSet
+	serverVolumes   map[uint32]idSet
 
 	// Only the goroutine that applies commands uses the remaining fields.
 	nextServer  uint32
@@ -98,6 +101,7 @@ func New(window uint64) *State {
 
 func newContents() *contents {
 	c := &contents{nextServer: 1, captureNumber: 1, serverIndex: newServerIndex(), serverVolumes: make(map[uint32]idSet)}
+	c.writableByClass = make(map[collection.Class]idSet)
 	c.nextVolume.Store(1)
 	c.settings.Store(new(Settings))
 	return c
@@ -153,6 +157,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.configureImports(kind.ConfigureImports)
 	case *Command_ChangeImport:
 		return apply.changeImport(kind.ChangeImport)
+	case *Command_ConfigureCollection:
+		return apply.configureCollection(kind.ConfigureCollection)
 	case *Command_DeclareLoss:
 		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_RecordRestart:

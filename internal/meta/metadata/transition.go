@@ -81,6 +81,7 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
 	t.writable = t.writable.update(id, current != nil && current.State == Writable)
+	t.indexClass(cmp.Or(current, previous), current != nil && current.State == Writable)
 	t.indexPart(cmp.Or(current, previous), current != nil)
 	t.busy = t.busy.update(id, current != nil && current.isBusy())
 	for _, replica := range previous.getReplicas() {

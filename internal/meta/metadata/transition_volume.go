@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -40,6 +41,10 @@ func (t transition) createVolume(request *NewVolume, imported *protocol.ImportSt
 	volume := &Volume{
 		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
 		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, replicaset.VoterCount),
+	}
+	volume.Class = collection.DecodeClass(request.Class)
+	if err := t.checkClass(volume.Class); err != nil {
+		return err
 	}
 	if imported != nil {
 		volume.State, volume.Import = Draining, imported
@@ -79,11 +84,15 @@ func (t transition) grantKeyRanges(command *GrantKeyRanges) []KeyRange {
 	for _, request := range command.Requests {
 		previous, _, err := t.lookUpVolume(request.Volume)
 		limit := min(cmp.Or(request.KeyLimit, fileid.KeyLimit), fileid.KeyLimit)
-		if err != nil || previous.State != Writable || previous.NextKey >= limit || request.Count == 0 {
+		if err != nil || previous.State != Writable || previous.NextKey >= limit || request.Count == 0 || previous.Class.TTLSeconds != 0 && command.ExpiresAtUnix == 0 {
 			continue
 		}
 		granted := KeyRange{Volume: previous.ID, FirstKey: previous.NextKey, Count: min(request.Count, limit-previous.NextKey)}
 		ranges = append(ranges, granted)
+		if previous.Class.TTLSeconds != 0 {
+			t.publishExpiringGrant(previous, granted, command)
+			continue
+		}
 		// The epoch stays, or grants would make every compare-and-swap on a busy volume fail.
 		volume := *previous
 		volume.NextKey += granted.Count
@@ -139,6 +148,8 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		}
 		t.withdraw(Withdrawal_DROP, volume.ID, 0)
 		volume = nil
+	case VolumeChange_LIMIT_EXPIRY:
+		volume.ExpiryMarks = volume.ExpiryMarks.Limit(max(change.Expiry.GetEndKey(), volume.ExpiryMarks.EndKey()), change.Expiry.GetExpiresAtUnix())
 	case VolumeChange_CLEAR_VOTER:
 		volume.clearVoter(change.Replica, change.RetainedKeys)
 	case VolumeChange_ACCEPT_LOSS:

@@ -32,11 +32,11 @@ func (s *Server) persistImportSettings(ctx context.Context) error {
 	return nil
 }
 
-// persistCatalogs returns nil once requiredCount of servers have stored the current cluster version and import settings.
+// persistCatalogs returns nil once requiredCount of servers have stored the current cluster version, import settings and collections.
 func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int) error {
 	request := &protocol.PersistCatalogsRequest{
 		ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision(),
-		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete,
+		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete, CollectionRevision: s.state.Collections().Revision(),
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()

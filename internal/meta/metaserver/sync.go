@@ -22,7 +22,7 @@ func (s *Server) serveSync(request *protocol.SyncRequest, responder rpc.Responde
 	s.log.StartRead(func(round *replog.ReadRound, err error) {
 		if err != nil {
 			responder.Reply(nil, err)
-		} else if slot := s.findPendingTakeover(round, request); slot == 0 {
+		} else if slot := max(s.findPendingTakeover(round, request), round.FindConflictSlot(metadata.CollectionsConflictKey)); slot == 0 {
 			responder.Reply(s.buildSyncResponse(request, round))
 		} else {
 			go func() {
@@ -42,6 +42,7 @@ func (s *Server) buildSyncResponse(request *protocol.SyncRequest, round *replog.
 		return nil, err
 	}
 	changes := s.readChanges(request.Server, request.Cursor, round.Conflicts)
+	changes.Collections = s.state.Collections().ListAfter(request.CollectionRevision)
 	changes.SetLoggedHeartbeat(s.state.LastHeartbeat(request.Server))
 	return changes, nil
 }

@@ -124,5 +124,6 @@ func (s *Server) describeWitness(request protocol.WitnessRequest) string {
 func (s *Server) readChanges(server uint32, cursor uint64, conflicts []replog.Conflict) *protocol.SyncResponse {
 	changes := s.feed.Read(server, cursor, conflicts)
 	changes.History, changes.RestartCount = s.log.History().GetPosition(), s.state.GetLastRestart().GetCount()
+	changes.CollectionRevision = s.state.Collections().Revision()
 	return changes
 }

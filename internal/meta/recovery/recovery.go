@@ -115,7 +115,7 @@ func (s *Service) listAnnouncedServers() []string {
 func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*protocol.RecoverySource, error) {
 	keys, err := s.log.ListPendingKeys(ctx)
 	source := &protocol.RecoverySource{
-		IsIntact: s.log.Status().Intact, Process: s.process, ImportSettings: s.state.ImportSettings(),
+		IsIntact: s.log.Status().Intact, Process: s.process, ImportSettings: s.state.ImportSettings(), Collections: s.state.Collections().List(),
 		AnnouncedServers: s.listAnnouncedServers(), MaxClusterVersion: uint32(version.MaxCluster), StartedEmpty: s.startedEmpty, ServerList: s.buildServerList(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}

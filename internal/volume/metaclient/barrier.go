@@ -62,6 +62,7 @@ func (s *Session) synchronize() (*protocol.SyncResponse, error) {
 		s.metrics.barriers.Inc()
 		request := &protocol.SyncRequest{
 			Server: s.ServerID(), Registration: s.registration.slot.Load(), ProcessId: s.processID, Cursor: s.feed.getCursor(),
+			CollectionRevision: s.GetCollections().Revision(),
 		}
 		changes, err := s.metadata.sync.call(ctx, request)
 		if rpc.CodeOf(err) == rpc.Conflict {

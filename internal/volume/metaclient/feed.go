@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
@@ -31,6 +32,8 @@ type feed struct {
 	reloadSlot chan struct{}
 	// restartCount is the highest of any response. It is written under mutex.
 	restartCount atomic.Uint32
+	// collections is written under mutex.
+	collections atomic.Pointer[collection.Set]
 }
 
 func (f *feed) lockReload() (unlock func()) {
@@ -51,6 +54,7 @@ func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncRespo
 		return false, err
 	}
 	s.config.Version.Raise(version.DecodeCluster(changes.ClusterVersion))
+	s.applyCollections(changes)
 	if changes.Reset_ {
 		defer s.feed.lockReload()()
 		if s.feed.getCursor() > requestCursor {

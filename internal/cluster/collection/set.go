@@ -1,0 +1,96 @@
+package collection
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// MaxCount keeps the settings of all collections within one message of under 1 MiB.
+const MaxCount = 4096
+
+// Set has the newest known settings of each configured collection. It is immutable, as are its elements. A nil Set is empty.
+type Set struct {
+	byName   map[string]*protocol.Collection
+	revision uint64
+}
+
+// Merge returns the set with those of updates whose revisions are higher than its own. It shares no memory with updates.
+func (s *Set) Merge(updates ...*protocol.Collection) *Set {
+	merged := s
+	for _, update := range updates {
+		if update.Revision <= merged.Get(update.Name).GetRevision() {
+			continue
+		}
+		if merged == s {
+			merged = &Set{byName: map[string]*protocol.Collection{}}
+			if s != nil {
+				merged.byName, merged.revision = maps.Clone(s.byName), s.revision
+			}
+		}
+		stored := proto.CloneOf(update)
+		stored.Name, stored.ReadKey = strings.Clone(update.Name), strings.Clone(update.ReadKey)
+		merged.byName[stored.Name], merged.revision = stored, max(merged.revision, stored.Revision)
+	}
+	return merged
+}
+
+// Get returns nil unless the collection was configured.
+func (s *Set) Get(name string) *protocol.Collection {
+	if s == nil {
+		return nil
+	}
+	return s.byName[name]
+}
+
+var unconfiguredDefault = new(protocol.Collection)
+
+// Find is Get, but also returns the default and the reserved collections, which exist without a configuration.
+func (s *Set) Find(name string) *protocol.Collection {
+	switch settings := s.Get(name); {
+	case settings != nil:
+		return settings
+	case name == "":
+		return unconfiguredDefault
+	case IsReserved(name):
+		return &protocol.Collection{Name: strings.Clone(name), IsPrivate: true}
+	}
+	return nil
+}
+
+// Revision returns the highest revision of any collection.
+func (s *Set) Revision() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.revision
+}
+
+// Len returns the number of configured collections.
+func (s *Set) Len() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.byName)
+}
+
+// List returns the configured collections, sorted by name.
+func (s *Set) List() []*protocol.Collection { return s.ListAfter(0) }
+
+// ListAfter returns the collections that changed after revision, sorted by name.
+func (s *Set) ListAfter(revision uint64) (changed []*protocol.Collection) {
+	if s.Revision() <= revision {
+		return nil
+	}
+	for _, settings := range s.byName {
+		if settings.Revision > revision {
+			changed = append(changed, settings)
+		}
+	}
+	slices.SortFunc(changed, func(a, b *protocol.Collection) int { return strings.Compare(a.Name, b.Name) })
+	return changed
+}

@@ -1,0 +1,36 @@
+package protocol
+
+import "github.com/mosaic-lens/smalti/internal/net/rpc"
+
+// The reserved collections. They are private, and exist in every cluster from version 4 on.
+const (
+	// ObjectCollection has S3 objects and their parts.
+	ObjectCollection = ".objects"
+	// UploadCollection has the content of unfinished resumable uploads.
+	UploadCollection = ".uploads"
+	// IndexCollection has the archives of the name index.
+	IndexCollection = ".index"
+)
+
+const (
+	// ReservedCollectionHeader is FileID.ReservedCollection in an HTTP read.
+	ReservedCollectionHeader = "Smalti-Reserved-Collection"
+	// CollectionCacheHeader is in the reply to a read whose Cache-Control follows from its collection, not from a node's setting.
+	CollectionCacheHeader = "Smalti-Collection-Cache"
+)
+
+// The procedures of a metadata node for collections, numbered 430 to 439.
+var (
+	ConfigureCollection = rpc.Declare[ConfigureCollectionRequest, Collection](430, "ConfigureCollection", rpc.RoleAdmin)
+	GetCollection       = rpc.Declare[CollectionName, Collection](431, "GetCollection", rpc.RoleAdmin)
+	ListCollections     = rpc.Declare[Empty, ListCollectionsResponse](432, "ListCollections", rpc.RoleAdmin)
+	IssueReadToken      = rpc.Declare[IssueReadTokenRequest, IssueReadTokenResponse](433, "IssueReadToken", rpc.RoleClient)
+	ReadClock           = rpc.Declare[Empty, ClockReading](434, "ReadClock", rpc.RoleNode)
+	ExpireFile          = rpc.Declare[ExpireFileRequest, Empty](435, "ExpireFile", rpc.RoleNode)
+)
+
+// RequiresLog reports whether the files of the volume are private or expire. Only a
+// majority of the metadata nodes can tell whether such a file may still be read.
+func (x *Volume) RequiresLog() bool {
+	return x.GetClass().GetIsPrivate() || x.GetClass().GetTtlSeconds() > 0 || len(x.GetExpiryMarks()) > 0
+}

@@ -1,0 +1,58 @@
+package metadata
+
+import (
+	"math"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+)
+
+// CollectionsConflictKey is the conflict key of ConfigureCollection.
+var CollectionsConflictKey = VolumeConflictKey(math.MaxUint32 - 1)
+
+func (x *ConfigureCollection) wrap() isCommand_Kind { return &Command_ConfigureCollection{x} }
+
+// Collections returns the settings of all collections.
+func (s *State) Collections() *collection.Set { return s.current.Load().collections.Load() }
+
+// ListWritableVolumes returns the writable volumes of one class, in id order.
+func (s *State) ListWritableVolumes(class collection.Class) []*Volume {
+	c := s.current.Load()
+	c.indexMutex.RLock()
+	defer c.indexMutex.RUnlock()
+	return slices.DeleteFunc(c.resolveVolumes(c.writableByClass[class]), func(volume *Volume) bool { return volume.State != Writable })
+}
+
+// indexClass requires indexMutex once the contents are published.
+func (c *contents) indexClass(volume *Volume, isWritable bool) {
+	if ids := c.writableByClass[volume.Class].update(volume.ID, isWritable); len(ids) > 0 {
+		c.writableByClass[volume.Class] = ids
+	} else {
+		delete(c.writableByClass, volume.Class)
+	}
+}
+
+func (t transition) configureCollection(command *ConfigureCollection) error {
+	if err := t.state.CheckFinalized(); err != nil {
+		return err
+	}
+	collections := t.collections.Load()
+	settings, err := collections.Configure(command.Request)
+	if err != nil {
+		return err
+	}
+	settings.Revision = max(collections.Revision(), command.BaseRevision) + 1
+	t.collections.Store(collections.Merge(settings))
+	return nil
+}
+
+// checkClass keeps a volume from having another privacy than its collection.
+func (t transition) checkClass(class collection.Class) error {
+	if class.IsZero() {
+		return nil
+	}
+	if settings := t.collections.Load().Find(class.Collection); settings == nil || settings.IsPrivate != class.IsPrivate {
+		return newInvalidError("no collection matches the class %+v of a new volume", class)
+	}
+	return t.state.CheckFinalized()
+}
