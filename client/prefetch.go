@@ -25,6 +25,8 @@ type prefetcher struct {
 	mutex      sync.Mutex
 	ready      []target // Oldest first.
 	isFetching bool
+	// onDrop, unless nil, is called for each id that is removed unused.
+	onDrop func(target)
 
 	periodStart time.Time
 	// counts has the uploads of the current period and of the two before it.
@@ -54,6 +56,8 @@ func (p *prefetcher) take(now time.Time) (next target, fetchCount int) {
 	for len(p.ready) > 0 && next.destination == nil {
 		if now.Sub(p.ready[0].assignedAt) < maxPrefetchedAge {
 			next = p.ready[0]
+		} else if p.onDrop != nil {
+			p.onDrop(p.ready[0])
 		}
 		p.ready = p.ready[1:]
 	}
@@ -84,5 +88,10 @@ func (p *prefetcher) add(targets []target) {
 func (p *prefetcher) discardVolume(volume uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.ready = slices.DeleteFunc(p.ready, func(t target) bool { return t.id.Volume == volume })
+	p.ready = slices.DeleteFunc(p.ready, func(t target) bool {
+		if t.id.Volume == volume && p.onDrop != nil {
+			p.onDrop(t)
+		}
+		return t.id.Volume == volume
+	})
 }

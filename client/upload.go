@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -33,6 +34,21 @@ const maxQueuedIDAge = 20 * time.Second
 // If ctx ends while a Read of such a reader blocks, the call returns and discards what that Read yields,
 // unless the reader has a method HasReadTimeout() bool that returns true.
 func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
+	return c.upload(ctx, c, content, attributes)
+}
+
+// idSource supplies the ids of an upload. The last one that it returns gets the file.
+type idSource interface {
+	assign(context.Context) (target, error)
+	assignAhead(context.Context) (target, error)
+	// discardVolume drops the prefetched ids of a volume that has failed an upload.
+	discardVolume(volume uint32)
+	abandon(id fileid.ID, token string, body *source)
+}
+
+func (c *Client) discardVolume(volume uint32) { c.prefetcher.discardVolume(volume) }
+
+func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, attributes Attributes) (FileInfo, error) {
 	body, err := c.newSource(ctx, content)
 	if err != nil {
 		return FileInfo{}, exportError("upload", err)
@@ -45,9 +61,9 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		// isSent is set once current has been sent.
 		isSent bool
 	)
-	assign := c.assign
+	assign := ids.assign
 	if body.isInline() {
-		assign = c.assignAhead
+		assign = ids.assignAhead
 	}
 	isRetryable := func(err error) bool { return isTransient(err) || needsNewID(err) }
 	attempt := func() (err error) {
@@ -60,7 +76,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		// The assign is outside the limit, which would take its latency for a queue at the replicas.
 		err = c.limitUpload(ctx, body, func() (err error) {
 			if !isSent && time.Since(current.assignedAt) > maxQueuedIDAge {
-				fresh, err := c.assign(ctx)
+				fresh, err := ids.assign(ctx)
 				if err != nil {
 					return err
 				}
@@ -85,15 +101,15 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		attemptsLeft--
 		// Long content starts from its first byte anyway, and a new id avoids a volume that fails only at the commit.
 		if attemptsLeft == 0 || needsNewID(err) || body.sends.failureCount > 0 {
-			attemptsLeft, assign = 0, c.assign
-			c.prefetcher.discardVolume(current.id.Volume)
-			c.abandon(current.id, current.getAbandonToken(), body)
+			attemptsLeft, assign = 0, ids.assign
+			ids.discardVolume(current.id.Volume)
+			ids.abandon(current.id, current.getAbandonToken(), body)
 		}
 		return err
 	}
 	err = c.retryTransfer(ctx, callScope{kind: body.getCallKind()}, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
-		c.abandon(current.id, current.getAbandonToken(), body)
+		ids.abandon(current.id, current.getAbandonToken(), body)
 	}
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
 		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)

@@ -23,6 +23,7 @@ type commands struct {
 	Dev      devcluster.Command `cmd:"" group:"Run" help:"Start a whole cluster on this machine."`
 	Metadata metadataCommand    `cmd:"" group:"Run" help:"Run a metadata node."`
 	Volume   volumeCommand      `cmd:"" group:"Run" help:"Run a volume server."`
+	Index    indexCommand       `cmd:"" group:"Run" help:"Run a node of the name index, which S3 needs."`
 	Gateway  gatewayCommand     `cmd:"" group:"Run" help:"Serve the HTTP API to applications, with failover."`
 
 	Put  cli.PutCommand    `cmd:"" group:"Files" help:"Save files or directories."`
@@ -38,7 +39,7 @@ type commands struct {
 	Bench   benchCommand       `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
 
 	Init      setup.InitCommand      `cmd:"" group:"Set up" help:"Generate the keys, certificates and config files of a cluster."`
-	Bootstrap bootstrapCommand       `cmd:"" group:"Set up" help:"Initialize a founding metadata node of a new cluster."`
+	Bootstrap bootstrapCommand       `cmd:"" group:"Set up" help:"Initialize a founding metadata node or index node of a new cluster."`
 	Token     setup.TokenCommand     `cmd:"" group:"Set up" help:"Issue a token."`
 	RotateKey setup.RotateKeyCommand `cmd:"" group:"Set up" help:"Replace the key that signs tokens."`
 

@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/gateway"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/meta/statuspage"
@@ -31,6 +32,8 @@ const metadataGCPercent = 50
 type metadataFlags struct {
 	node.Config
 	config.AssignFlags
+	IndexAddresses indexAddresses `embed:""`
+
 	DataDir           string        `required:"" type:"path" placeholder:"DIR" help:"Directory for the log and the snapshots."`
 	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads. It is lowered to 1/16 of its disks."`
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
@@ -38,7 +41,7 @@ type metadataFlags struct {
 }
 
 func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
-	if err := f.Normalize(config.DefaultMetadataPort); err != nil {
+	if err := cmp.Or(f.Normalize(config.DefaultMetadataPort), f.IndexAddresses.normalizeIndex()); err != nil {
 		return metaserver.Config{}, err
 	}
 	index := slices.Index(f.Metadata, f.Address)
@@ -60,10 +63,11 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 type bootstrapCommand struct {
 	Flags         metadataFlags `embed:""`
 	FirstVolumeID uint32        `default:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\". Give every node the same."`
+	IndexFlags    indexFlags    `embed:""`
 }
 
 func (*bootstrapCommand) Help() string {
-	return `Run it once for each metadata node of a new cluster, with the flags of "smalti metadata". Never run it for a node of an existing cluster: a replacement starts on an empty directory and recovers from its peers.
+	return `Run it once for each metadata node of a new cluster, with the flags of "smalti metadata", and once for each node of a new name index, with the flags of "smalti index". Never run it for a node of an existing cluster: a replacement starts on an empty directory and recovers from its peers.
 
 Example:
 
@@ -71,6 +75,9 @@ Example:
 }
 
 func (c *bootstrapCommand) Run(ctx context.Context) error {
+	if c.IndexFlags.SecretKeyFile != "" {
+		return c.bootstrapIndexNode(ctx)
+	}
 	serverConfig, err := c.Flags.newServerConfig()
 	if err != nil {
 		return cli.MarkUsageError(err)
@@ -114,6 +121,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(metadataGCPercent)
 	c.Flags.GCHeadroom *= 100 / metadataGCPercent
 	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
+		indexrpc.RegisterNodeList(environment.RPC, c.Flags.IndexAddresses.Index)
 		server, err := metaserver.New(serverConfig, environment)
 		return gateway.WrapMetadataSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment), server.CheckMajority, c.Flags.Metadata, environment), err
 	})

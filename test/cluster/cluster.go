@@ -46,6 +46,8 @@ type Options struct {
 	// DistinctAddresses gives each node its own loopback address, which
 	// Network requires.
 	DistinctAddresses bool
+	// HasIndex starts the name index, which S3 and tus need.
+	HasIndex bool
 	// Directory holds the cluster; the default is t.TempDir().
 	Directory string
 	// Binary runs the nodes; the default is BuildBinary.
@@ -61,6 +63,9 @@ type Cluster struct {
 	Directory     string
 	MetadataNodes []*Node
 	VolumeServers []*Node
+	// IndexNodes and the S3 credentials are set with Options.HasIndex.
+	IndexNodes               []*Node
+	S3AccessKey, S3SecretKey string
 	// TLS and Token, which has the admin scope, are set only by Deploy.
 	TLS   *tls.Config
 	Token string
@@ -93,7 +98,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	arguments = append(arguments, options.ExtraArguments...)
 
 	c := &Cluster{Directory: options.Directory, t: t, processes: startProcessGroup(t)}
-	c.environment = append([]string{clockFileVariable + "=" + c.getClockPath()}, options.Environment...)
+	// Earlier releases ignore the variable, and would refuse the flag.
+	c.environment = append([]string{clockFileVariable + "=" + c.getClockPath(), "SMALTI_DISABLE_INDEX=" + strconv.FormatBool(!options.HasIndex)}, options.Environment...)
 	t.Cleanup(c.shutDown)
 	c.supervisor = c.processes.startProcess(arguments, c.environment, filepath.Join(c.Directory, "dev.log"))
 	c.loadManifest()
@@ -112,23 +118,31 @@ func (c *Cluster) loadManifest() {
 		}
 		return err == nil
 	})
-	var manifest struct{ Nodes []*Node }
+	var manifest struct {
+		Nodes       []*Node
+		S3AccessKey string `json:"s3_access_key"`
+		S3SecretKey string `json:"s3_secret_key"`
+	}
 	require.NoError(c.t, json.Unmarshal(content, &manifest))
+	c.S3AccessKey, c.S3SecretKey = manifest.S3AccessKey, manifest.S3SecretKey
 	for _, node := range manifest.Nodes {
 		process, err := os.FindProcess(node.PID)
 		require.NoError(c.t, err)
 		node.cluster, node.process = c, process
-		if node.Role == RoleMetadata {
+		switch node.Role {
+		case RoleMetadata:
 			c.MetadataNodes = append(c.MetadataNodes, node)
-		} else {
+		case RoleIndex:
+			c.IndexNodes = append(c.IndexNodes, node)
+		default:
 			c.VolumeServers = append(c.VolumeServers, node)
 		}
 	}
 }
 
-// Nodes returns the metadata nodes, then the volume servers.
+// Nodes returns the metadata nodes, the volume servers, and then the index nodes.
 func (c *Cluster) Nodes() []*Node {
-	return slices.Concat(c.MetadataNodes, c.VolumeServers)
+	return slices.Concat(c.MetadataNodes, c.VolumeServers, c.IndexNodes)
 }
 
 // FindNode returns the node whose HTTP address is address, as in the "url" of

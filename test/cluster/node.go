@@ -22,6 +22,7 @@ import (
 const (
 	RoleMetadata = "metadata"
 	RoleVolume   = "volume"
+	RoleIndex    = "index"
 	RoleGateway  = "gateway"
 )
 

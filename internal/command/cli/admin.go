@@ -33,6 +33,7 @@ type AdminCommand struct {
 	FinishImport finishImportCommand `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
 	AcceptLoss   acceptLossCommand   `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
+	AccessKey    accessKeyCommand    `cmd:"" help:"Create, list and revoke the access keys of S3."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection

@@ -93,12 +93,17 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	index, err := startProcesses(c.planIndexNodes(metadataNodes, c.Dir), logDirectory)
+	defer stopProcesses(index)
+	if err != nil {
+		return err
+	}
 	gateways, err := startProcesses(c.planGateways(metadataNodes), logDirectory)
 	defer stopProcesses(gateways)
 	if err != nil {
 		return err
 	}
-	processes := slices.Concat(metadata, volumes, gateways)
+	processes := slices.Concat(metadata, volumes, index, gateways)
 	if err := c.waitUntilServing(ctx, processes, metadata); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -110,14 +115,25 @@ func (c *Command) Run(ctx context.Context) error {
 		nodes = append(nodes, p.node)
 		go p.reportExit(ctx)
 	}
-	memberCount := len(metadata) + len(volumes)
-	if err := writeJSON(clusterFile, map[string]any{"nodes": nodes[:memberCount], "gateways": nodes[memberCount:]}); err != nil {
+	memberCount := len(metadata) + len(volumes) + len(index)
+	manifest := map[string]any{"nodes": nodes[:memberCount], "gateways": nodes[memberCount:]}
+	var key accessKey
+	if c.hasIndex() {
+		if key, err = loadAccessKey(context.WithoutCancel(ctx), metadataNodes, c.Dir); err != nil {
+			return err
+		}
+		manifest["s3_access_key"], manifest["s3_secret_key"] = key.ID, key.Secret
+	}
+	if err := writeJSON(clusterFile, manifest); err != nil {
 		return err
 	}
 	fmt.Printf("%d metadata nodes and %d volume servers are ready after %s.\n",
 		len(metadata), len(volumes), time.Since(startTime).Round(10*time.Millisecond))
 	for _, gateway := range gateways {
 		fmt.Printf("  Gateway              http://%s/\n", gateway.node.HTTPAddress)
+	}
+	if c.hasIndex() {
+		fmt.Printf("  S3 credentials       AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s\n", key.ID, key.Secret)
 	}
 	fmt.Printf("  API and status page  http://%s/\n  Nodes                %s\nPress Ctrl-C to stop.\n", nodes[0].HTTPAddress, clusterFile)
 	<-ctx.Done()
@@ -136,8 +152,9 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 		return nil, nil, err
 	}
 	metadata, volumes = layout.planNodes(executable, c.Dir)
+	indexNodes := layout.planIndexNodes(metadata, c.Dir)
 	// Without this check, the readiness probes could be answered by another cluster.
-	for _, node := range slices.Concat(metadata, volumes, layout.planGateways(metadata)) {
+	for _, node := range slices.Concat(metadata, volumes, indexNodes, layout.planGateways(metadata)) {
 		listener, err := net.Listen("tcp", node.HTTPAddress)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w (choose other ports with --base-port)", node.getName(), err)
@@ -145,16 +162,36 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 		_ = listener.Close()
 	}
 	if isNew {
-		// A bootstrap that stopped halfway would leave directories of a cluster id that is stored nowhere.
-		for _, node := range metadata {
-			command := exec.CommandContext(context.WithoutCancel(ctx), executable, append([]string{"bootstrap", fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)}, node.Command[2:]...)...)
-			command.Env, command.SysProcAttr = getChildEnvironment(), &syscall.SysProcAttr{Setpgid: true}
-			if output, err := command.CombinedOutput(); err != nil {
-				return nil, nil, fmt.Errorf("bootstrap %s: %w: %s", node.getName(), err, output)
-			}
+		if err := bootstrapNodes(ctx, metadata, fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)); err != nil {
+			return nil, nil, err
 		}
 	}
-	return metadata, volumes, writeJSON(filepath.Join(c.Dir, layoutFileName), layout)
+	if err := writeJSON(filepath.Join(c.Dir, layoutFileName), layout); err != nil {
+		return nil, nil, err
+	}
+	return metadata, volumes, bootstrapIndex(ctx, indexNodes, c.Dir)
+}
+
+// bootstrapNodes ignores the end of ctx, since a bootstrap that stopped halfway would leave directories that no later run can use.
+func bootstrapNodes(ctx context.Context, nodes []Node, flags ...string) error {
+	for _, node := range nodes {
+		if _, err := runCommand(context.WithoutCancel(ctx), node.Command[0], slices.Concat([]string{"bootstrap"}, flags, node.Command[2:])...); err != nil {
+			return fmt.Errorf("bootstrap %s: %w", node.getName(), err)
+		}
+	}
+	return nil
+}
+
+// runCommand returns the standard output of a command, which does not get the terminal's signals.
+func runCommand(ctx context.Context, executable string, arguments ...string) ([]byte, error) {
+	var diagnostics strings.Builder
+	command := exec.CommandContext(ctx, executable, arguments...)
+	command.Env, command.SysProcAttr, command.Stderr = getChildEnvironment(), &syscall.SysProcAttr{Setpgid: true}, &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, &diagnostics)
+	}
+	return output, nil
 }
 
 func writeJSON(path string, value any) error {

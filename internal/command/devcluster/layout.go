@@ -47,6 +47,9 @@ type Layout struct {
 	SharedBatchSignatures *bool          `json:"shared_batch_signatures" help:"As for the metadata and gateway commands."`
 	CacheMaxAge           *time.Duration `json:"cache_max_age" placeholder:"DURATION" help:"As for the volume and gateway commands."`
 
+	DisableIndex *bool `json:"disable_index" group:"Index" help:"Start no index nodes. S3 needs them."`
+	config.IndexSettings
+
 	ClusterID string `json:"cluster_id" kong:"-"`
 }
 
@@ -92,6 +95,9 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 
 		SharedBatchSignatures: cmp.Or(flags.SharedBatchSignatures, stored.SharedBatchSignatures),
 		CacheMaxAge:           cmp.Or(flags.CacheMaxAge, stored.CacheMaxAge),
+
+		DisableIndex:  cmp.Or(flags.DisableIndex, stored.DisableIndex),
+		IndexSettings: mergeIndexSettings(flags.IndexSettings, stored.IndexSettings),
 	}
 	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
 		return Layout{}, false, fmt.Errorf("--metadata-nodes is %d, but the cluster in %s was created with %d",
@@ -101,7 +107,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		return Layout{}, false, fmt.Errorf(`--first-volume-id is %d, but the cluster in %s was created with %d; see "smalti admin reserve"`,
 			layout.FirstVolumeID, directory, first)
 	}
-	return layout, isNew, layout.validate()
+	return layout, isNew, cmp.Or(layout.validate(), layout.CheckIndexSettings())
 }
 
 func (l Layout) validate() error {
@@ -151,6 +157,9 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
 		}
 		arguments = appendFlag(arguments, "shared-batch-signatures", l.SharedBatchSignatures)
+		if l.hasIndex() {
+			arguments = append(arguments, "--index", strings.Join(l.listIndexAddresses(), ","))
+		}
 		metadata = append(metadata, newNode("metadata", i, address, metadataThreadCount, arguments...))
 	}
 	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
@@ -175,15 +184,19 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 	return metadata, volumes
 }
 
-func (l Layout) planGateways(metadata []Node) (gateways []Node) {
+func joinAddresses(nodes []Node) string {
 	var addresses []string
-	for _, node := range metadata {
+	for _, node := range nodes {
 		addresses = append(addresses, node.HTTPAddress)
 	}
+	return strings.Join(addresses, ",")
+}
+
+func (l Layout) planGateways(metadata []Node) (gateways []Node) {
 	_, threadCount := l.countThreads(runtime.GOMAXPROCS(0))
 	for i := range *l.Gateways {
 		address := l.formatAddress(fmt.Sprintf("127.3.0.%d", i+1), gatewayPortOffset+i)
-		command := []string{metadata[0].Command[0], "gateway", "--listen", address, "--metadata", strings.Join(addresses, ","), "--threads", strconv.Itoa(threadCount)}
+		command := []string{metadata[0].Command[0], "gateway", "--listen", address, "--metadata", joinAddresses(metadata), "--threads", strconv.Itoa(threadCount)}
 		command = appendFlag(appendFlag(command, "shared-batch-signatures", l.SharedBatchSignatures), "cache-max-age", l.CacheMaxAge)
 		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: command})
 	}

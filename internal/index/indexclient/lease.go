@@ -17,31 +17,55 @@ const (
 	// maxInFlightCount limits the concurrent batches. Operations that arrive meanwhile share the next one.
 	maxInFlightCount = 4
 	// maxRenewalInterval also bounds the time that an idle client takes to notice an expired lease.
-	maxRenewalInterval = time.Second
+	maxRenewalInterval = 5 * time.Second
 )
 
-// Run holds a lease and sends the batches until ctx ends. It then closes the lease, which releases all
-// claims. It may be called once.
+// Run holds a lease, from the first operation on, and sends the batches until ctx ends. It then closes the
+// lease, which releases all claims. It may be called once.
 func (c *Client) Run(ctx context.Context) {
 	s := sender{Client: c, finishedBatches: make(chan finishedBatch)}
-	for ctx.Err() == nil {
-		s.nonce = rand.Uint64()
-		result, err := c.submitCommand(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: s.nonce}}))
+	for s.leaseID != 0 && ctx.Err() == nil || c.waitForRequest(ctx) {
+		nonce := rand.Uint64()
+		result, err := c.submitCommand(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: nonce}}))
 		if err != nil {
+			if !rpc.CodeOf(err).IsNodeSpecific() {
+				c.failQueue(err, false)
+			}
 			async.Sleep(ctx, timeouts.Ping)
 			continue
 		}
-		s.leaseID, s.leaseDurationMs = result.LeaseId, result.LeaseDurationMs
+		s.leaseID, s.nonce, s.leaseDurationMs = result.LeaseId, nonce, result.LeaseDurationMs
 		s.serveLease(ctx)
 	}
-	c.mutex.Lock()
-	for c.isStopped = true; len(c.queue) > 0; {
-		c.dequeueRequest().setOutcome(Result{}, errStopped)
-	}
-	c.mutex.Unlock()
+	c.failQueue(errStopped, true)
 	if s.leaseID != 0 {
 		closure := &schema.Command_CloseLease{CloseLease: &schema.CloseLease{LeaseId: s.leaseID, Nonce: s.nonce}}
 		_, _ = c.submitCommand(context.WithoutCancel(ctx), schema.NewCommand(closure)) // If this fails, the lease expires.
+	}
+}
+
+// waitForRequest returns true once a caller waits for an operation, and false if ctx ends first.
+func (c *Client) waitForRequest(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		c.mutex.Lock()
+		isWaiting := hasWaitingCaller(c.queue)
+		c.mutex.Unlock()
+		if isWaiting {
+			return true
+		}
+		select {
+		case <-c.hasWork:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (c *Client) failQueue(err error, isStopped bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.isStopped = isStopped; len(c.queue) > 0; {
+		c.dequeueRequest().setOutcome(Result{}, err)
 	}
 }
 

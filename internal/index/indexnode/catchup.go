@@ -30,8 +30,8 @@ const (
 // errPeerFailed marks the errors after which another peer is tried.
 var errPeerFailed = errors.New("peer failed")
 
-func (n *Node) newRequester() *indexrpc.Requester {
-	return &indexrpc.Requester{ClusterId: n.config.ClusterID, NodeIndex: uint32(n.config.NodeIndex)}
+func (c Config) newRequester() *indexrpc.Requester {
+	return &indexrpc.Requester{ClusterId: c.ClusterID, NodeIndex: uint32(c.NodeIndex)}
 }
 
 // retryWithPeers calls attempt with the reachable peers until its result is not errPeerFailed.
@@ -94,7 +94,7 @@ func (r *replica) fetchJournalFrom(ctx context.Context, source *rpc.Client, targ
 		}
 		start := time.Now()
 		callContext, cancel := context.WithTimeout(ctx, journalPageTimeout)
-		response, err := indexrpc.ReadJournal.Call(callContext, source, &indexrpc.ReadJournalRequest{Requester: r.node.newRequester(), FirstSequence: lastSequence + 1})
+		response, err := indexrpc.ReadJournal.Call(callContext, source, &indexrpc.ReadJournalRequest{Requester: r.node.config.newRequester(), FirstSequence: lastSequence + 1})
 		cancel()
 		if err != nil {
 			return fmt.Errorf("%w: read the journal of %s: %w", errPeerFailed, source.Address(), err)
@@ -154,7 +154,7 @@ func (n *Node) loadCheckpoint(ctx context.Context, source *rpc.Client, store *pe
 	})
 	group.Go(func() error {
 		defer close(pages)
-		for request := (&indexrpc.ReadCheckpointRequest{Requester: n.newRequester()}); ; {
+		for request := (&indexrpc.ReadCheckpointRequest{Requester: n.config.newRequester()}); ; {
 			start := time.Now()
 			response, err := fetchPage(ctx, source, request)
 			if err != nil {

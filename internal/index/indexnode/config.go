@@ -2,11 +2,14 @@ package indexnode
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"path/filepath"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -26,6 +29,11 @@ type Config struct {
 	Authorize func(*http.Request) (rpc.Grant, error)
 	Peers     *rpc.Pool
 	Logger    *slog.Logger
+	SecretKey SecretKey
+	// Settings, unless nil, take effect once a majority of the nodes has the same.
+	Settings *schema.Settings
+	// DeleteFile commits the tombstone of a file. If it is nil, the garbage stays queued.
+	DeleteFile func(context.Context, fileid.ID) error
 }
 
 // Limits tunes a node. No value affects safety, and a zero field selects its default.

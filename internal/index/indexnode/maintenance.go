@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -10,33 +11,112 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
-const collectionInterval = time.Second
+const (
+	// absenceIntervalCount is the number of maintenance intervals without a report after which a node gets no work.
+	absenceIntervalCount = 3
+	// lifecyclePassesPerDay is the number of scans for expired objects in a lifecycle day.
+	lifecyclePassesPerDay = 8
+)
 
-// reportClock proposes the reports from which the applier derives the log time.
-func (r *replica) reportClock(ctx context.Context) error {
-	for async.Sleep(ctx, names.ReportInterval) {
-		r.commitMaintenance(ctx, names.NewNodeReport(r.node.config.NodeIndex, len(r.node.config.Addresses), time.Now()))
+func (r *replica) readState() (*schema.State, error) {
+	return pebblestore.Read(r.store, func(reader names.Reader) (*schema.State, error) { return names.ReadState(reader) })
+}
+
+// getMaintenanceInterval returns the period of reports and background work. Short settings shorten it.
+func getMaintenanceInterval(state *schema.State) time.Duration {
+	settings := state.Settings
+	shortestMs := min(settings.LeaseDurationMs, settings.GarbageDelayMs, settings.PartRetentionMs, settings.ResumableExpiryMs, settings.LifecycleDayMs)
+	return min(max(time.Duration(shortestMs)*time.Millisecond/lifecyclePassesPerDay, names.ReportInterval), idleReportInterval)
+}
+
+// workShare divides background work among the nodes that report. All such work may be repeated, so
+// nodes that disagree about the shares lose only time.
+type workShare struct{ rank, nodeCount int }
+
+func computeWorkShare(state *schema.State, nodeIndex int) workShare {
+	var present []int
+	for index, report := range state.Nodes {
+		if age := time.Duration(state.TimeMs-report.ClockMs) * time.Millisecond; report.ClockMs > 0 && age.Abs() <= absenceIntervalCount*getMaintenanceInterval(state) {
+			present = append(present, index)
+		}
+	}
+	return workShare{slices.Index(present, nodeIndex), len(present)}
+}
+
+func (s workShare) includes(number uint64) bool {
+	return s.rank >= 0 && number%uint64(s.nodeCount) == uint64(s.rank)
+}
+
+// repeatMaintenance calls step in each maintenance interval. An error of step stops the replica.
+func (r *replica) repeatMaintenance(ctx context.Context, step func(context.Context, *schema.State) error) error {
+	for interval := time.Second; async.SleepUntilTick(ctx, interval); {
+		state, err := r.readState()
+		if err != nil {
+			return err
+		}
+		if interval = getMaintenanceInterval(state); r.ownReport.isOlderThan(2 * idleReportInterval) {
+			continue
+		}
+		if err := step(ctx, state); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // collectExpired proposes the collection of expired leases and uploads.
-func (r *replica) collectExpired(ctx context.Context) error {
-	for async.SleepUntilTick(ctx, collectionInterval) {
+func (r *replica) collectExpired(ctx context.Context, state *schema.State) error {
+	// The log time jumps at the end of an outage, during which no gateway could renew its lease.
+	if time.Since(*r.outageEndTime.Load()).Milliseconds() < state.Settings.LeaseDurationMs/2 || !computeWorkShare(state, r.node.config.NodeIndex).includes(0) {
+		return nil
+	}
+	for {
 		commands, err := pebblestore.Read(r.store, names.PlanCollection)
-		if err != nil {
+		if len(commands) == 0 || !r.commitMaintenance(ctx, commands...) {
 			return err
 		}
-		for _, command := range commands {
-			r.commitMaintenance(ctx, command)
-		}
 	}
-	return nil
 }
 
-// commitMaintenance only logs a failure, since the next interval repeats the command.
-func (r *replica) commitMaintenance(ctx context.Context, command *schema.Command) {
-	if _, err := r.commitCommand(ctx, command); err != nil {
-		r.node.config.Logger.Debug("a maintenance command of the index failed", "error", err)
+// applyLifecycleRules scans the buckets that have rules, in the periods that fall to this node.
+func (r *replica) applyLifecycleRules(ctx context.Context) error {
+	var (
+		lastPeriod int64
+		cursor     []byte
+	)
+	return r.repeatMaintenance(ctx, func(ctx context.Context, state *schema.State) error {
+		if cursor == nil {
+			period := state.TimeMs * lifecyclePassesPerDay / state.Settings.LifecycleDayMs
+			if period == lastPeriod || !computeWorkShare(state, r.node.config.NodeIndex).includes(uint64(period)) {
+				return nil
+			}
+			lastPeriod = period
+		}
+		for {
+			startTime := time.Now()
+			var nextCursor []byte
+			commands, err := pebblestore.Read(r.store, func(reader names.Reader) (commands []*schema.Command, err error) {
+				commands, nextCursor, err = names.PlanLifecycle(reader, cursor)
+				return commands, err
+			})
+			if err != nil || !r.commitMaintenance(ctx, commands...) {
+				return err
+			}
+			// The scan takes at most half of a core.
+			if cursor = nextCursor; cursor == nil || !async.Sleep(ctx, time.Since(startTime)) {
+				return nil
+			}
+		}
+	})
+}
+
+// commitMaintenance reports whether it has committed all commands. It only logs a failure, since the next interval repeats the work.
+func (r *replica) commitMaintenance(ctx context.Context, commands ...*schema.Command) bool {
+	for _, command := range commands {
+		if _, err := r.commitCommand(ctx, command); err != nil {
+			r.node.config.Logger.Debug("a maintenance command of the index failed", "error", err)
+			return false
+		}
 	}
+	return true
 }

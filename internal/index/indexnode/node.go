@@ -21,23 +21,7 @@ type Node struct {
 	lastLog   atomic.Pointer[replog.Log]
 	isCopying atomic.Bool
 
-	fetchedCommandCount, copiedCheckpointCount atomic.Uint64
-}
-
-// Bootstrap initializes config.Directory as a founding node of a new index. A node that replaces another must not use it.
-func Bootstrap(config Config) error {
-	config = config.withDefaults()
-	lock, err := config.lockDirectory()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if generation, err := config.selectGeneration(0); err != nil {
-		return err
-	} else if generation > 0 {
-		return fmt.Errorf("%w: %s", replog.ErrBootstrapped, config.Directory)
-	}
-	return replog.Bootstrap(config.newLogConfig(nil))
+	fetchedCommandCount, copiedCheckpointCount, deletedFileCount atomic.Uint64
 }
 
 // New returns a node that refuses requests until Run has started it.

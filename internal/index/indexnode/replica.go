@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -25,6 +27,12 @@ type replica struct {
 	appended              async.Signal
 	writeBytes, readBytes *semaphore.Weighted
 	transfers             []transfer // by requester
+
+	ownReport, majorityReport repeatedTask
+	// outageEndTime is when this node last tried to report after a gap. It is set before the first report.
+	outageEndTime atomic.Pointer[time.Time]
+	// garbageLagMs is how long the first file of the garbage queue has been due.
+	garbageLagMs atomic.Int64
 }
 
 func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
@@ -63,8 +71,12 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 			_, err := n.config.selectGeneration(generation)
 			return err
 		})
-		group.Go(func() error { return r.reportClock(ctx) })
-		group.Go(func() error { return r.collectExpired(ctx) })
+		group.Go(func() error { return r.reportPeriodically(ctx) })
+		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })
+		group.Go(func() error { return r.applyLifecycleRules(ctx) })
+		if n.config.DeleteFile != nil {
+			group.Go(func() error { return r.repeatMaintenance(ctx, r.collectGarbage) })
+		}
 		group.Go(func() error { return r.compareDigests(ctx) })
 		return r.log.Run(ctx)
 	})

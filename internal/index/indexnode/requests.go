@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,12 +23,22 @@ var (
 	errNotRunning = rpc.Errorf(rpc.Unavailable, "this index node is starting, or copying a peer's checkpoint")
 	errLagging    = rpc.Errorf(rpc.Unavailable, "this index node has not applied the latest commands")
 	errNoResult   = rpc.Errorf(rpc.Unavailable, "the command is committed, but this index node did not keep its result")
+	errNotAdmin   = rpc.Errorf(rpc.PermissionDenied, "changing the access keys, holds or settings of the index needs an admin token")
 	errOverloaded = rpc.Errorf(rpc.Overloaded, "this index node has too many requests in progress")
 )
 
 func (n *Node) newServer() *rpc.Server {
 	server := rpc.NewServer(n.config.ClusterID, n.config.Authorize)
-	indexrpc.Submit.Handle(server, bindReplica(n, (*replica).submitCommand))
+	submit := bindReplica(n, (*replica).submitCommand)
+	indexrpc.Submit.HandleInline(server, func(command *schema.Command, responder rpc.Responder[schema.Result]) {
+		if responder.Role() < rpc.RoleAdmin && slices.ContainsFunc(command.GetBatch().GetOperations(), isAdministrative) {
+			responder.Reply(nil, errNotAdmin)
+			return
+		}
+		responder.Go(func() { responder.Reply(submit(responder.Context(), command)) })
+	})
+	indexrpc.ReportClock.Handle(server, bindReplica(n, (*replica).reportClock))
+	indexrpc.CheckBootstrap.Handle(server, bindReplica(n, (*replica).checkBootstrap))
 	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))
 	indexrpc.ReadJournal.Handle(server, bindReplica(n, (*replica).readJournal))
 	indexrpc.ReadCheckpoint.Handle(server, bindReplica(n, (*replica).readCheckpoint))
@@ -70,7 +81,28 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 		return nil, err
 	}
 	defer release()
+	for _, operation := range command.GetBatch().GetOperations() {
+		if key := operation.GetCreateAccessKey(); key != nil {
+			if err := r.node.config.SecretKey.encryptSecret(key); err != nil {
+				return nil, err
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	if len(command.GetBatch().GetOperations()) > 0 || command.GetOpenLease() != nil {
+		r.refreshLogTime()
+	}
 	return r.commitCommand(ctx, command)
+}
+
+func isAdministrative(operation *schema.Operation) bool {
+	switch operation.GetKind().(type) {
+	case *schema.Operation_CreateAccessKey, *schema.Operation_DeleteAccessKey, *schema.Operation_ChangeSettings,
+		*schema.Operation_AcquireHold, *schema.Operation_RenewHold, *schema.Operation_ReleaseHold:
+		return true
+	}
+	return false
 }
 
 // commitCommand proposes command, and waits for its result.
@@ -114,7 +146,11 @@ func (r *replica) runQuery(ctx context.Context, query *schema.Query) (*schema.Qu
 	if err := r.waitForWrites(ctx, names.ListQueryConflictKeys(query)); err != nil {
 		return nil, err
 	}
-	return pebblestore.Read(r.store, func(reader names.Reader) (*schema.QueryResult, error) { return names.RunQuery(reader, query) })
+	result, err := pebblestore.Read(r.store, func(reader names.Reader) (*schema.QueryResult, error) { return names.RunQuery(reader, query) })
+	if err == nil && query.GetGetAccessKey() != nil && len(result.AccessKeys) > 0 {
+		err = r.node.config.SecretKey.decryptSecret(result.AccessKeys[0])
+	}
+	return result, err
 }
 
 // waitForWrites returns once the store has every command with one of conflictKeys that was committed

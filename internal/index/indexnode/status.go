@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -19,6 +20,9 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		NodeIndex:             uint32(n.config.NodeIndex),
 		FetchedCommandCount:   n.fetchedCommandCount.Load(),
 		CopiedCheckpointCount: n.copiedCheckpointCount.Load(),
+		DeletedFileCount:      n.deletedFileCount.Load(),
+		SecretKeyFingerprint:  n.config.SecretKey.computeFingerprint(),
+		Version:               version.Get(),
 	}
 	r := n.replica.Load()
 	if r == nil {
@@ -33,13 +37,39 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		status.Phase = indexrpc.NodeStatus_JOINING
 	case logStatus.Downloading || r.progress.isLagging(time.Now()):
 		status.Phase = indexrpc.NodeStatus_LAGGING
+	case r.ownReport.isOlderThan(2 * idleReportInterval):
+		status.Phase = indexrpc.NodeStatus_ISOLATED
 	default:
 		status.Phase = indexrpc.NodeStatus_SERVING
 	}
 	status.IsIntact, status.Problem, status.DigestSamples = logStatus.Intact, logStatus.Problem, r.digests.listSamples()
 	_, status.AppliedSequence = r.progress.getSequences()
 	status.FirstJournalSequence, _ = r.journal.GetRange()
+	status.GarbageLagMs = r.garbageLagMs.Load()
 	return status
+}
+
+// CheckReady returns nil if the node votes, reaches a majority and has caught up with it.
+func (n *Node) CheckReady(ctx context.Context) error {
+	r := n.replica.Load()
+	if r == nil {
+		return errNotRunning
+	}
+	if status := r.log.Status(); status.Problem != "" || !status.Voting {
+		return rpc.Errorf(rpc.Unavailable, "%s", cmp.Or(status.Problem, `the node does not vote yet: it recovers from a majority of its peers, or lacks "smalti bootstrap" in a new index`))
+	}
+	return r.waitForWrites(ctx, nil)
+}
+
+// listAddresses returns the current address of each node.
+func (n *Node) listAddresses() []string {
+	addresses := slices.Clone(n.config.Addresses)
+	if log := n.lastLog.Load(); log != nil {
+		for _, member := range log.Status().Members {
+			addresses[member.Index] = member.Address
+		}
+	}
+	return addresses
 }
 
 type peer struct {
@@ -49,12 +79,7 @@ type peer struct {
 
 // listPeers returns the other nodes that answer and are intact, the most advanced first.
 func (n *Node) listPeers(ctx context.Context) []peer {
-	addresses := slices.Clone(n.config.Addresses)
-	if log := n.lastLog.Load(); log != nil {
-		for _, member := range log.Status().Members {
-			addresses[member.Index] = member.Address
-		}
-	}
+	addresses := n.listAddresses()
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
 	peers := make([]peer, len(addresses))

@@ -2,6 +2,8 @@
 package indexrpc
 
 import (
+	"context"
+
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -10,11 +12,26 @@ import (
 var (
 	// Submit commits a Batch, OpenLease or CloseLease, and returns its result. After InvalidArgument
 	// or TooLarge the command has no effect. After any other error it may still take effect.
-	Submit = rpc.Declare[schema.Command, schema.Result](300, "IndexSubmit", rpc.RoleNode)
+	Submit = rpc.Declare[schema.Command, schema.Result](300, "IndexSubmit", rpc.RoleClient)
 	// Query is a linearizable read.
-	Query = rpc.Declare[schema.Query, schema.QueryResult](301, "IndexQuery", rpc.RoleNode)
+	Query = rpc.Declare[schema.Query, schema.QueryResult](301, "IndexQuery", rpc.RoleClient)
 	// GetStatus describes one node, and needs no majority.
 	GetStatus = rpc.Declare[StatusRequest, NodeStatus](302, "IndexGetStatus", rpc.RoleAdmin)
+)
+
+// ListNodes is served by the metadata nodes.
+var ListNodes = rpc.Declare[StatusRequest, NodeList](303, "IndexListNodes", rpc.RoleClient)
+
+// RegisterNodeList makes server answer ListNodes with addresses.
+func RegisterNodeList(server *rpc.Server, addresses []string) {
+	ListNodes.Handle(server, func(context.Context, *StatusRequest) (*NodeList, error) { return &NodeList{Addresses: addresses}, nil })
+}
+
+var (
+	// ReportClock returns once the log has a recent report of the called node.
+	ReportClock = rpc.Declare[rpc.Bytes, rpc.Bytes](312, "IndexReportClock", rpc.RoleNode)
+	// CheckBootstrap fails with Conflict if the requester has been a member.
+	CheckBootstrap = rpc.Declare[Requester, rpc.Bytes](313, "IndexCheckBootstrap", rpc.RoleNode)
 )
 
 // The procedures with which a node catches up. They need no majority.

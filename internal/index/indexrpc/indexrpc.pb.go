@@ -35,6 +35,8 @@ const (
 	// The node votes, but refuses requests until it has applied the log.
 	NodeStatus_LAGGING NodeStatus_Phase = 3
 	NodeStatus_SERVING NodeStatus_Phase = 4
+	// The node votes, but has committed no report of its clock lately.
+	NodeStatus_ISOLATED NodeStatus_Phase = 5
 )
 
 // Enum value maps for NodeStatus_Phase.
@@ -45,6 +47,7 @@ var (
 		2: "JOINING",
 		3: "LAGGING",
 		4: "SERVING",
+		5: "ISOLATED",
 	}
 	NodeStatus_Phase_value = map[string]int32{
 		"STARTING": 0,
@@ -52,6 +55,7 @@ var (
 		"JOINING":  2,
 		"LAGGING":  3,
 		"SERVING":  4,
+		"ISOLATED": 5,
 	}
 )
 
@@ -134,9 +138,16 @@ type NodeStatus struct {
 	// The state digests at a few recent sequences, which all nodes choose alike.
 	DigestSamples []*DigestSample `protobuf:"bytes,9,rep,name=digest_samples,json=digestSamples,proto3" json:"digest_samples,omitempty"`
 	// The log runs, has not halted, and need not recover its disk. Peers catch up only from such a node.
-	IsIntact      bool `protobuf:"varint,10,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIntact bool `protobuf:"varint,10,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// The garbage files that this process has deleted.
+	DeletedFileCount uint64 `protobuf:"varint,11,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
+	// How long the first file of the garbage queue has been due.
+	GarbageLagMs int64 `protobuf:"varint,12,opt,name=garbage_lag_ms,json=garbageLagMs,proto3" json:"garbage_lag_ms,omitempty"`
+	// All nodes must have the same.
+	SecretKeyFingerprint uint64 `protobuf:"fixed64,13,opt,name=secret_key_fingerprint,json=secretKeyFingerprint,proto3" json:"secret_key_fingerprint,omitempty"`
+	Version              string `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -237,6 +248,34 @@ func (x *NodeStatus) GetIsIntact() bool {
 		return x.IsIntact
 	}
 	return false
+}
+
+func (x *NodeStatus) GetDeletedFileCount() uint64 {
+	if x != nil {
+		return x.DeletedFileCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetGarbageLagMs() int64 {
+	if x != nil {
+		return x.GarbageLagMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSecretKeyFingerprint() uint64 {
+	if x != nil {
+		return x.SecretKeyFingerprint
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type DigestSample struct {
@@ -565,12 +604,57 @@ func (x *ReadCheckpointResponse) GetCheckpointId() uint64 {
 	return 0
 }
 
+// NodeList has the value of a metadata node's --index.
+type NodeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeList) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"\x0f\n" +
-	"\rStatusRequest\"\x98\x04\n" +
+	"\rStatusRequest\"\xca\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -585,13 +669,18 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x17copied_checkpoint_count\x18\b \x01(\x04R\x15copiedCheckpointCount\x12D\n" +
 	"\x0edigest_samples\x18\t \x03(\v2\x1d.smalti.indexrpc.DigestSampleR\rdigestSamples\x12\x1b\n" +
 	"\tis_intact\x18\n" +
-	" \x01(\bR\bisIntact\"I\n" +
+	" \x01(\bR\bisIntact\x12,\n" +
+	"\x12deleted_file_count\x18\v \x01(\x04R\x10deletedFileCount\x12$\n" +
+	"\x0egarbage_lag_ms\x18\f \x01(\x03R\fgarbageLagMs\x124\n" +
+	"\x16secret_key_fingerprint\x18\r \x01(\x06R\x14secretKeyFingerprint\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aJOINING\x10\x02\x12\v\n" +
 	"\aLAGGING\x10\x03\x12\v\n" +
-	"\aSERVING\x10\x04\"B\n" +
+	"\aSERVING\x10\x04\x12\f\n" +
+	"\bISOLATED\x10\x05\"B\n" +
 	"\fDigestSample\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"I\n" +
@@ -612,7 +701,9 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x16ReadCheckpointResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
-	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointIdB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\"(\n" +
+	"\bNodeList\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddressesB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once
@@ -627,7 +718,7 @@ func file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexrpc_indexrpc_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(NodeStatus_Phase)(0),          // 0: smalti.indexrpc.NodeStatus.Phase
 	(*StatusRequest)(nil),          // 1: smalti.indexrpc.StatusRequest
@@ -638,6 +729,7 @@ var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(*ReadJournalResponse)(nil),    // 6: smalti.indexrpc.ReadJournalResponse
 	(*ReadCheckpointRequest)(nil),  // 7: smalti.indexrpc.ReadCheckpointRequest
 	(*ReadCheckpointResponse)(nil), // 8: smalti.indexrpc.ReadCheckpointResponse
+	(*NodeList)(nil),               // 9: smalti.indexrpc.NodeList
 }
 var file_internal_index_indexrpc_indexrpc_proto_depIdxs = []int32{
 	0, // 0: smalti.indexrpc.NodeStatus.phase:type_name -> smalti.indexrpc.NodeStatus.Phase
@@ -662,7 +754,7 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexrpc_indexrpc_proto_rawDesc), len(file_internal_index_indexrpc_indexrpc_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

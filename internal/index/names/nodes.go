@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
@@ -35,7 +37,22 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 	state.Nodes[command.NodeIndex] = command.Report
 	state.TimeMs = max(state.TimeMs, getMajorityTime(state.Nodes))
 	state.Holds = slices.DeleteFunc(state.Holds, func(hold *schema.Hold) bool { return hold.ExpireTimeMs <= state.TimeMs })
+	if settings := command.Report.Settings; settings != nil && hasMajority(state.Nodes, settings) {
+		state.Settings = newState().Settings
+		t.changeSettings(settings)
+	}
 	return schema.Status_OK
+}
+
+// hasMajority keeps the flags of one node, such as a short lifecycle day, from expiring anything.
+func hasMajority(nodes []*schema.NodeReport, settings *schema.Settings) bool {
+	count := 0
+	for _, node := range nodes {
+		if node.Settings != nil && proto.Equal(node.Settings, settings) {
+			count++
+		}
+	}
+	return count > len(nodes)/2
 }
 
 // getMajorityTime returns the highest time that a majority of the clocks has reached.

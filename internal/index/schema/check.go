@@ -61,7 +61,7 @@ func (c *Command) Check() error {
 		node := c.GetReportNode()
 		return cmp.Or(checkRange("node_count", node.NodeCount, 1, maxNodeCount),
 			checkRange("node_index", node.NodeIndex, 0, node.NodeCount-1),
-			checkRange("clock_ms", node.Report.GetClockMs(), 1, maxTimeMs))
+			checkRange("clock_ms", node.Report.GetClockMs(), 1, maxTimeMs), cmp.Or(node.Report.GetSettings(), &Settings{}).checkRanges())
 	case *Command_CollectLease:
 		return checkList("file_ids", c.GetCollectLease().FileIds, checkFileID)
 	case *Command_CollectUploads:
@@ -232,6 +232,10 @@ func (s *Settings) check() error {
 	if s.SizeVT() == 0 {
 		return errors.New("change_settings sets no field")
 	}
+	return s.checkRanges()
+}
+
+func (s *Settings) checkRanges() error {
 	return cmp.Or(checkRange("lease_duration_ms", s.LeaseDurationMs, 0, maxDurationMs),
 		checkRange("garbage_delay_ms", s.GarbageDelayMs, 0, maxDurationMs),
 		checkRange("part_retention_ms", s.PartRetentionMs, 0, maxDurationMs),

@@ -386,8 +386,10 @@ type NodeReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	ClockMs           int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	MaxClusterVersion uint32                 `protobuf:"varint,2,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's configuration, with 0 for a default. It takes effect once a majority has reported the same.
+	Settings      *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -432,6 +434,13 @@ func (x *NodeReport) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeReport) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type Settings struct {
@@ -2169,11 +2178,12 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\alast_id\x18\x06 \x01(\x04R\x06lastId\x12*\n" +
 	"\x11last_abandoned_id\x18\a \x01(\x04R\x0flastAbandonedId\x122\n" +
 	"\bsettings\x18\b \x01(\v2\x16.smalti.index.SettingsR\bsettings\x12(\n" +
-	"\x05holds\x18\t \x03(\v2\x12.smalti.index.HoldR\x05holds\"W\n" +
+	"\x05holds\x18\t \x03(\v2\x12.smalti.index.HoldR\x05holds\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +
-	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xe6\x01\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x122\n" +
+	"\bsettings\x18\x03 \x01(\v2\x16.smalti.index.SettingsR\bsettings\"\xe6\x01\n" +
 	"\bSettings\x12*\n" +
 	"\x11lease_duration_ms\x18\x01 \x01(\x03R\x0fleaseDurationMs\x12(\n" +
 	"\x10garbage_delay_ms\x18\x02 \x01(\x03R\x0egarbageDelayMs\x12*\n" +
@@ -2428,34 +2438,35 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	4,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
 	5,  // 1: smalti.index.State.settings:type_name -> smalti.index.Settings
 	6,  // 2: smalti.index.State.holds:type_name -> smalti.index.Hold
-	11, // 3: smalti.index.BucketConfig.cors_rules:type_name -> smalti.index.CorsRule
-	12, // 4: smalti.index.BucketConfig.lifecycle_rules:type_name -> smalti.index.LifecycleRule
-	7,  // 5: smalti.index.BucketConfig.tags:type_name -> smalti.index.Pair
-	7,  // 6: smalti.index.LifecycleRule.tags:type_name -> smalti.index.Pair
-	1,  // 7: smalti.index.Checksum.algorithm:type_name -> smalti.index.Checksum.Algorithm
-	7,  // 8: smalti.index.Metadata.headers:type_name -> smalti.index.Pair
-	15, // 9: smalti.index.Object.checksum:type_name -> smalti.index.Checksum
-	16, // 10: smalti.index.Object.metadata:type_name -> smalti.index.Metadata
-	7,  // 11: smalti.index.Object.tags:type_name -> smalti.index.Pair
-	2,  // 12: smalti.index.Upload.phase:type_name -> smalti.index.Upload.Phase
-	19, // 13: smalti.index.Upload.multipart:type_name -> smalti.index.MultipartTarget
-	20, // 14: smalti.index.Upload.resumable:type_name -> smalti.index.ResumableTarget
-	17, // 15: smalti.index.Upload.completed_object:type_name -> smalti.index.Object
-	16, // 16: smalti.index.MultipartTarget.metadata:type_name -> smalti.index.Metadata
-	7,  // 17: smalti.index.MultipartTarget.tags:type_name -> smalti.index.Pair
-	15, // 18: smalti.index.MultipartTarget.checksum:type_name -> smalti.index.Checksum
-	16, // 19: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
-	15, // 20: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
-	21, // 21: smalti.index.Part.content:type_name -> smalti.index.Content
-	0,  // 22: smalti.index.Result.status:type_name -> smalti.index.Status
-	25, // 23: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 24: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	17, // 25: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 3: smalti.index.NodeReport.settings:type_name -> smalti.index.Settings
+	11, // 4: smalti.index.BucketConfig.cors_rules:type_name -> smalti.index.CorsRule
+	12, // 5: smalti.index.BucketConfig.lifecycle_rules:type_name -> smalti.index.LifecycleRule
+	7,  // 6: smalti.index.BucketConfig.tags:type_name -> smalti.index.Pair
+	7,  // 7: smalti.index.LifecycleRule.tags:type_name -> smalti.index.Pair
+	1,  // 8: smalti.index.Checksum.algorithm:type_name -> smalti.index.Checksum.Algorithm
+	7,  // 9: smalti.index.Metadata.headers:type_name -> smalti.index.Pair
+	15, // 10: smalti.index.Object.checksum:type_name -> smalti.index.Checksum
+	16, // 11: smalti.index.Object.metadata:type_name -> smalti.index.Metadata
+	7,  // 12: smalti.index.Object.tags:type_name -> smalti.index.Pair
+	2,  // 13: smalti.index.Upload.phase:type_name -> smalti.index.Upload.Phase
+	19, // 14: smalti.index.Upload.multipart:type_name -> smalti.index.MultipartTarget
+	20, // 15: smalti.index.Upload.resumable:type_name -> smalti.index.ResumableTarget
+	17, // 16: smalti.index.Upload.completed_object:type_name -> smalti.index.Object
+	16, // 17: smalti.index.MultipartTarget.metadata:type_name -> smalti.index.Metadata
+	7,  // 18: smalti.index.MultipartTarget.tags:type_name -> smalti.index.Pair
+	15, // 19: smalti.index.MultipartTarget.checksum:type_name -> smalti.index.Checksum
+	16, // 20: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
+	15, // 21: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
+	21, // 22: smalti.index.Part.content:type_name -> smalti.index.Content
+	0,  // 23: smalti.index.Result.status:type_name -> smalti.index.Status
+	25, // 24: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 25: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	17, // 26: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }

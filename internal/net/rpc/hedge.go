@@ -297,6 +297,9 @@ func NewGroup(pool *Pool, addresses []string) *Group {
 // Clients returns the members in order of preference. The caller must not modify the slice.
 func (g *Group) Clients() []*Client { return *g.clients.Load() }
 
+// Pool returns the pool of the members.
+func (g *Group) Pool() *Pool { return g.pool }
+
 // ListAddresses returns the addresses of the members.
 func (g *Group) ListAddresses() (addresses []string) {
 	for _, client := range g.Clients() {

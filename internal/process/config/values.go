@@ -94,6 +94,7 @@ func ParseAddresses(addresses []string, defaultPort int) ([]string, error) {
 // The default ports of the roles.
 const (
 	DefaultMetadataPort = 9333
+	DefaultIndexPort    = 9360
 	DefaultGatewayPort  = 9380
 	DefaultVolumePort   = 9400
 )

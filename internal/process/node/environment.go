@@ -26,6 +26,8 @@ type Environment struct {
 	Gatherer prometheus.Gatherer
 	// RPC receives the calls of nodes and clients. A Service registers its handlers in its constructor.
 	RPC *rpc.Server
+	// AuthorizeConnection is what RPC authorizes with.
+	AuthorizeConnection func(*http.Request) (rpc.Grant, error)
 	// Peers dials other nodes, with this node's source address and certificate.
 	Peers *rpc.Pool
 	// HTTP is Peers for HTTP requests. It does not follow redirects.
@@ -62,6 +64,12 @@ type Service interface {
 // Authorizer checks the requests for metrics and profiles. A Service that implements it replaces Environment.Auth there.
 type Authorizer interface {
 	Authorize(r *http.Request, required auth.Scope) error
+}
+
+// RPCService is a Service that replaces Environment.RPC with a server of its own.
+type RPCService interface {
+	Service
+	GetRPCHandler() http.Handler
 }
 
 // Reloader is a Service with credentials of its own, which it reads again when the node does.

@@ -82,6 +82,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Admission: admission.NewController(admission.Config{
 			MaxConnections: n.Config.MaxConnections, ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
 		}),
+		AuthorizeConnection: n.credentials.authorizeConnection,
 	}
 	defer environment.HTTP.CloseIdleConnections()
 	defer environment.Peers.Close()
@@ -97,7 +98,9 @@ func (n *Node) Run(ctx context.Context) error {
 	if authorizer, isAuthorizer := service.(Authorizer); isAuthorizer {
 		h.authorizer = authorizer
 	}
-	if n.Config.isMember() {
+	if own, hasServer := service.(RPCService); hasServer {
+		h.upgrade = n.credentials.trackConnections(own.GetRPCHandler())
+	} else if n.Config.isMember() {
 		h.upgrade = n.credentials.trackConnections(environment.RPC)
 	}
 	if listener, err = n.openListener(); err != nil {

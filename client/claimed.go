@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+)
+
+// maxIDsPerClaim is the most ids that one call of IDOwner.ClaimFiles gets.
+const maxIDsPerClaim = 1000
+
+// IDOwner is for the packages of this module. It records ids before content is sent to them, and
+// deletes the files of those that are released.
+type IDOwner interface {
+	// ClaimFiles releases the ids itself if it fails.
+	ClaimFiles(ctx context.Context, ids ...fileid.ID) error
+	// ReleaseFiles must not block.
+	ReleaseFiles(ids ...fileid.ID)
+}
+
+// ClaimingUploader is for the packages of this module. It uploads only to ids that its owner has claimed, and deletes none.
+type ClaimingUploader struct {
+	client     *Client
+	owner      IDOwner
+	prefetcher prefetcher
+}
+
+// NewClaimingUploader is for the packages of this module.
+func (c *Client) NewClaimingUploader(owner IDOwner) *ClaimingUploader {
+	u := &ClaimingUploader{client: c, owner: owner}
+	u.prefetcher.onDrop = func(dropped target) { owner.ReleaseFiles(dropped.id) }
+	return u
+}
+
+// Upload is Client.Upload. The id of the result is claimed, and every other id that the call took is released.
+func (u *ClaimingUploader) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
+	ids := &claimedIDs{ClaimingUploader: u}
+	info, err := u.client.upload(ctx, ids, content, attributes)
+	if err == nil {
+		ids.taken = ids.taken[:len(ids.taken)-1]
+	}
+	if len(ids.taken) > 0 {
+		u.owner.ReleaseFiles(ids.taken...)
+	}
+	return info, err
+}
+
+func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) error {
+	ctx, cancel := context.WithTimeout(ctx, u.client.config.RetryTimeout)
+	defer cancel()
+	ids := make([]fileid.ID, len(targets))
+	for index, assigned := range targets {
+		ids[index] = assigned.id
+	}
+	return u.owner.ClaimFiles(ctx, ids...)
+}
+
+// prefetchIDs drops its errors: the ids then run out, and the uploads' own calls report the cause.
+func (u *ClaimingUploader) prefetchIDs(count int) {
+	targets, err := u.client.assignMany(min(count, maxIDsPerClaim))
+	if err != nil || u.claimTargets(u.client.ctx, targets...) != nil {
+		targets = nil
+	}
+	u.prefetcher.add(targets)
+}
+
+// claimedIDs is the idSource of one upload.
+type claimedIDs struct {
+	*ClaimingUploader
+	// taken ends with the id in use.
+	taken []fileid.ID
+}
+
+func (s *claimedIDs) assign(ctx context.Context) (target, error) {
+	assigned, err := s.client.assign(ctx)
+	if err != nil {
+		return target{}, err
+	}
+	if err := s.claimTargets(ctx, assigned); err != nil {
+		return target{}, err
+	}
+	s.taken = append(s.taken, assigned.id)
+	return assigned, nil
+}
+
+func (s *claimedIDs) assignAhead(ctx context.Context) (target, error) {
+	next, fetchCount := s.prefetcher.take(time.Now())
+	if fetchCount > 0 {
+		go s.prefetchIDs(fetchCount)
+	}
+	if next.destination == nil {
+		return s.assign(ctx)
+	}
+	s.taken = append(s.taken, next.id)
+	return next, nil
+}
+
+func (s *claimedIDs) discardVolume(volume uint32) { s.prefetcher.discardVolume(volume) }
+
+// abandon does nothing, because Upload releases the ids.
+func (s *claimedIDs) abandon(fileid.ID, string, *source) {}

@@ -1,0 +1,93 @@
+package indexclient
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// addressLifetime is the age at which a call refreshes the addresses of the index nodes, in the background.
+const addressLifetime = 10 * time.Second
+
+// ErrNoIndex is the cause of an Unimplemented error.
+var ErrNoIndex = errors.New("the cluster has no name index: its metadata nodes run without --index")
+
+// Connect returns a client of the index nodes that the metadata nodes list. It shares their credentials.
+func Connect(metadata *rpc.Group) *Client {
+	return New(&discoveringTransport{metadata: metadata, nodes: GroupTransport{rpc.NewGroup(metadata.Pool(), nil)}})
+}
+
+// ListAddresses returns the addresses of the index nodes. While an index is being added, only some metadata nodes
+// have them, so ErrNoIndex needs the answer of each node that is reachable.
+func ListAddresses(ctx context.Context, metadata *rpc.Group) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Promised)
+	defer cancel()
+	type reply struct {
+		addresses []string
+		err       error
+	}
+	nodes := metadata.Clients()
+	replies := make(chan reply, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			list, err := indexrpc.ListNodes.Call(ctx, node, &indexrpc.StatusRequest{})
+			replies <- reply{list.GetAddresses(), err}
+		}()
+	}
+	var err error
+	for range nodes {
+		switch next := <-replies; {
+		case len(next.addresses) > 0:
+			return next.addresses, nil
+		case next.err == nil || rpc.CodeOf(next.err) == rpc.Unimplemented:
+			err = rpc.Errorf(rpc.Unimplemented, "%w", ErrNoIndex)
+		case err == nil:
+			err = next.err
+		}
+	}
+	return nil, err
+}
+
+// discoveringTransport keeps its last addresses while the metadata nodes are unreachable.
+type discoveringTransport struct {
+	metadata *rpc.Group
+	nodes    GroupTransport
+	// refreshTime is when the last refresh began.
+	refreshTime atomic.Pointer[time.Time]
+}
+
+func (t *discoveringTransport) SubmitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
+	if err := t.ensureAddresses(ctx); err != nil {
+		return nil, err
+	}
+	return t.nodes.SubmitCommand(ctx, command)
+}
+
+func (t *discoveringTransport) RunQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
+	if err := t.ensureAddresses(ctx); err != nil {
+		return nil, err
+	}
+	return t.nodes.RunQuery(ctx, query)
+}
+
+func (t *discoveringTransport) ensureAddresses(ctx context.Context) error {
+	if len(t.nodes.Group.Clients()) == 0 {
+		return t.refreshAddresses(ctx)
+	}
+	if last := t.refreshTime.Load(); (last == nil || time.Since(*last) > addressLifetime) && t.refreshTime.CompareAndSwap(last, new(time.Now())) {
+		go func() { _ = t.refreshAddresses(context.Background()) }() // A later call repeats it.
+	}
+	return nil
+}
+
+func (t *discoveringTransport) refreshAddresses(ctx context.Context) error {
+	addresses, err := ListAddresses(ctx, t.metadata)
+	t.nodes.Group.SetAddresses(addresses)
+	return err
+}

@@ -1,0 +1,116 @@
+package indexnode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// Each report costs an fsync at every node, so the log time follows the clocks closely only while writes arrive.
+const (
+	idleReportInterval = 5 * time.Second
+	// maxWriteTimeLag is the age of the log time at which a write waits for new reports.
+	maxWriteTimeLag = 2 * names.ReportInterval
+	// A write that has waited for refreshTimeout proceeds with the old time.
+	refreshTimeout = 2 * timeouts.Ping
+)
+
+// repeatedTask shares one run of a function among concurrent callers.
+type repeatedTask struct {
+	runs  singleflight.Group
+	mutex sync.Mutex
+	// successTime is the start of the last run that succeeded.
+	successTime time.Time
+}
+
+func (t *repeatedTask) isOlderThan(age time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.successTime) > age
+}
+
+func (t *repeatedTask) startRun(run func() error) <-chan singleflight.Result {
+	return t.runs.DoChan("", func() (any, error) {
+		startTime, err := time.Now(), run()
+		if err == nil {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.successTime = startTime
+		}
+		return nil, err
+	})
+}
+
+// reportPeriodically advances the log time of an idle index.
+func (r *replica) reportPeriodically(ctx context.Context) error {
+	for ctx.Err() == nil {
+		state, err := r.readState()
+		if err != nil {
+			return err
+		}
+		if _, err := r.reportClock(ctx, nil); err != nil {
+			async.Sleep(ctx, retryInterval)
+		} else {
+			async.SleepUntilTick(ctx, getMaintenanceInterval(state))
+		}
+	}
+	return nil
+}
+
+// reportClock returns once the log has a recent report of this node.
+func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, error) {
+	if !r.ownReport.isOlderThan(names.ReportInterval / 2) {
+		return new(rpc.Bytes), nil
+	}
+	outcome := <-r.ownReport.startRun(func() error {
+		config := &r.node.config
+		command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), time.Now())
+		command.GetReportNode().Report.Settings = config.Settings
+		if r.ownReport.isOlderThan(2 * idleReportInterval) {
+			r.outageEndTime.Store(new(time.Now()))
+		}
+		_, err := r.commitCommand(ctx, command)
+		return err
+	})
+	return new(rpc.Bytes), outcome.Err
+}
+
+// refreshLogTime keeps the modification time of a write close to the real time.
+func (r *replica) refreshLogTime() {
+	if !r.majorityReport.isOlderThan(names.ReportInterval) {
+		return
+	}
+	if done := r.majorityReport.startRun(r.requestReports); r.majorityReport.isOlderThan(maxWriteTimeLag) {
+		<-done
+	}
+}
+
+// requestReports asks every node for a report, and waits for a majority.
+func (r *replica) requestReports() error {
+	addresses := r.node.listAddresses()
+	successes := make(chan struct{}, len(addresses))
+	for _, address := range addresses {
+		indexrpc.ReportClock.Start(r.node.config.Peers.Client(address), new(rpc.Bytes), func(_ *rpc.Bytes, err error) {
+			if err == nil {
+				successes <- struct{}{}
+			}
+		})
+	}
+	timeout := time.After(refreshTimeout)
+	for range len(addresses)/2 + 1 {
+		select {
+		case <-successes:
+		case <-timeout:
+			return context.DeadlineExceeded
+		}
+	}
+	return nil
+}
