@@ -138,6 +138,8 @@ linters:
             - github.com/mosaic-lens/smalti/internal/api/blobapi
             - github.com/mosaic-lens/smalti/internal/disk/storage
             - github.com/mosaic-lens/smalti/internal/volume/metaclient
+            - github.com/mosaic-lens/smalti/internal/volume/deletion
+            - github.com/mosaic-lens/smalti/internal/volume/read
             - github.com/mosaic-lens/smalti/internal/volume/replica
             - github.com/mosaic-lens/smalti/client
         index:

@@ -9,7 +9,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/deletion"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
@@ -19,9 +21,11 @@ const pageMemory = 32 << 10
 // Parts implements Files. It relays the calls for an import volume on other servers, which only a volume with several import volumes has.
 type Parts struct {
 	// OpenDownload calls open, and returns its file with the memory for sending it to a client.
-	OpenDownload func(open func() (*replica.File, error)) (blobapi.File, error)
+	OpenDownload func(open func() (*read.File, error)) (blobapi.File, error)
 
 	Manager *replica.Manager
+	Reads   *read.Service
+	Deletes *deletion.Service
 	Session *metaclient.Session
 	Peers   *rpc.Pool
 	Buffers *bufferpool.Budget
@@ -59,7 +63,7 @@ func (p *Parts) WaitForBarrier(ctx context.Context) (*metaclient.Barrier, error)
 // OpenFile implements Files.
 func (p *Parts) OpenFile(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
 	if local := p.Manager.Get(id.Volume); local != nil {
-		return p.OpenDownload(func() (*replica.File, error) { return local.OpenAfter(ctx, id.Key(), barrier) })
+		return p.OpenDownload(func() (*read.File, error) { return p.Reads.NewReader(local).OpenAfter(ctx, id.Key(), barrier) })
 	}
 	return openBuffered(p.Buffers, protocol.MaxInlineSize, bufferpool.ShareStream, func() (source, error) { return p.openRemote(ctx, id, expected) })
 }
@@ -71,7 +75,7 @@ func (p *Parts) OpenInternally(ctx context.Context, barrier *metaclient.Barrier,
 		if local == nil {
 			return p.openRemote(ctx, id, blobapi.Range{})
 		}
-		file, err := local.OpenAfter(ctx, id.Key(), barrier)
+		file, err := p.Reads.NewReader(local).OpenAfter(ctx, id.Key(), barrier)
 		return localFile{file}, err
 	})
 }
@@ -88,7 +92,7 @@ func (p *Parts) openRemote(ctx context.Context, id fileid.ID, expected blobapi.R
 // DeleteFile implements Files.
 func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
 	if local := p.Manager.Get(id.Volume); local != nil {
-		return local.Delete(ctx, id.Key())
+		return p.Deletes.Delete(ctx, local, id.Key())
 	}
 	// The metadata cannot store the tombstone of an import volume that it lacks.
 	replicas, err := p.locate(ctx, id.Volume)
@@ -115,7 +119,7 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	if err != nil {
 		return 0, err
 	}
-	return size, p.Manager.ReplicateTombstone(ctx, file, volumes[id.Volume], addresses)
+	return size, p.Deletes.ReplicateTombstone(ctx, file, volumes[id.Volume], addresses)
 }
 
 func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client, err error) {
@@ -134,7 +138,7 @@ func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client
 }
 
 // localFile is a source of which only the size is described.
-type localFile struct{ *replica.File }
+type localFile struct{ *read.File }
 
 func (f localFile) GetInfo() blobapi.FileInfo { return blobapi.FileInfo{Size: f.Info.Size} }
 

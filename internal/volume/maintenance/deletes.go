@@ -7,7 +7,7 @@ import (
 )
 
 // ApplyDeletes returns nil once each file of replica that was deleted before the call is garbage.
-func (s *Service) ApplyDeletes(ctx context.Context, replica Target) error {
+func (s *Service) ApplyDeletes(ctx context.Context, replica Replica) error {
 	s.mutex.Lock()
 	t := s.tasks[replica]
 	s.mutex.Unlock()

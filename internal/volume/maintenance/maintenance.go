@@ -39,10 +39,15 @@ type Config struct {
 	ScrubRate      int64
 }
 
-// Target is what maintenance uses of a *replica.Replica.
-type Target interface {
-	Volume() *protocol.Volume
+// Replica is a *replica.Replica, and identifies its task.
+type Replica interface {
 	Store() *storage.ReplicaStore
+}
+
+// Target has the operations that maintenance needs for a Replica.
+type Target interface {
+	Replica
+	Volume() *protocol.Volume
 	LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error)
 	Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error
@@ -58,7 +63,7 @@ type Target interface {
 }
 
 // Manager is what maintenance uses of a *replica.Manager.
-type Manager[R Target] interface {
+type Manager[R Replica] interface {
 	ListReplicas() []R
 	Changed() <-chan struct{}
 	IsCompactionPaused() bool
@@ -70,7 +75,8 @@ type Service struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	listReplicas       func() []Target
+	listReplicas       func() []Replica
+	newTarget          func(Replica) Target
 	changed            <-chan struct{}
 	isCompactionPaused func() bool
 
@@ -82,7 +88,7 @@ type Service struct {
 	// mutex guards the maps, and the scheduling fields of the tasks.
 	mutex sync.Mutex
 	round uint64 // counts the calls of schedule
-	tasks map[Target]*task
+	tasks map[Replica]*task
 	disks map[*storage.Disk]*diskLimits
 }
 
@@ -101,7 +107,7 @@ type task struct {
 }
 
 // New returns a service that does nothing until Run.
-func New[R Target](manager Manager[R], config Config, logger *slog.Logger, registerer prometheus.Registerer) *Service {
+func New[R Replica](manager Manager[R], newTarget func(R) Target, config Config, logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	return &Service{
 		config: Config{
 			RepairRate:     cmp.Or(config.RepairRate, DefaultRepairRate),
@@ -110,18 +116,19 @@ func New[R Target](manager Manager[R], config Config, logger *slog.Logger, regis
 		},
 		logger:  logger,
 		metrics: newMetrics(registerer),
-		listReplicas: func() (replicas []Target) {
+		listReplicas: func() (replicas []Replica) {
 			for _, replica := range manager.ListReplicas() {
 				replicas = append(replicas, replica)
 			}
 			return replicas
 		},
+		newTarget:          func(replica Replica) Target { return newTarget(replica.(R)) },
 		changed:            manager.Changed(),
 		isCompactionPaused: manager.IsCompactionPaused,
 		wake:               async.NewSignal(),
 		checkSlots:         make(slots, checkConcurrency),
 		checkRate:          newLimiter(checksPerSecond),
-		tasks:              map[Target]*task{},
+		tasks:              map[Replica]*task{},
 		disks:              map[*storage.Disk]*diskLimits{},
 	}
 }
@@ -176,7 +183,7 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 	return next
 }
 
-func (s *Service) newTask(ctx context.Context, replica Target, now time.Time) *task {
+func (s *Service) newTask(ctx context.Context, replica Replica, now time.Time) *task {
 	disk := replica.Store().Disk()
 	if s.disks[disk] == nil {
 		s.disks[disk] = newDiskLimits(s.config, disk.Guard())
@@ -186,7 +193,7 @@ func (s *Service) newTask(ctx context.Context, replica Target, now time.Time) *t
 			s.update(func() { delete(s.disks, disk) })
 		})
 	}
-	t := &task{replica: replica, limits: s.disks[disk]}
+	t := &task{replica: s.newTarget(replica), limits: s.disks[disk]}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.reconciliation.due = now.Add(recheckInterval) // a sealed replica is due at once
 	return t

@@ -64,7 +64,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f.store, err = disk.CreateReplica(storage.ReplicaID{Volume: 1, Replica: 3})
 		require.NoError(t, err)
 		f.volume.Store(&protocol.Volume{Id: 1})
-		f.service = New(f, Config{RepairRate: testRate, CompactionRate: testRate, ScrubRate: testRate}, logger, nil)
+		f.service = New(f, func(f *fixture) Target { return f }, Config{RepairRate: testRate, CompactionRate: testRate, ScrubRate: testRate}, logger, nil)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { _ = f.service.Run(ctx) })

@@ -122,34 +122,34 @@ func (m *Manager) describeFence(status *protocol.DiskStatus) {
 }
 
 // listSourceDisks returns the working disks with these ids whose catalog is open, admitted or not.
-func (m *Manager) listSourceDisks(ids []uint64) []*disk {
-	return m.selectDisks(func(d *disk) bool { return slices.Contains(ids, d.ID()) })
+func (m *Manager) listSourceDisks(ids []uint64) []*Disk {
+	return m.selectDisks(func(d *Disk) bool { return slices.Contains(ids, d.ID()) })
 }
 
-func (m *Manager) findSourceDisk(id uint64) *disk { return cmp.Or(m.listSourceDisks([]uint64{id})...) }
+func (m *Manager) findSourceDisk(id uint64) *Disk { return cmp.Or(m.listSourceDisks([]uint64{id})...) }
 
-// listLoadedDisks returns the working disks that have had a grant, and are not fenced.
-func (m *Manager) listLoadedDisks() []*disk {
-	return m.selectDisks(func(d *disk) bool {
+// ListLoadedDisks returns the working disks that have had a grant, and are not fenced.
+func (m *Manager) ListLoadedDisks() []*Disk {
+	return m.selectDisks(func(d *Disk) bool {
 		isAdmitted, _ := d.admission.getState()
 		return isAdmitted
 	})
 }
 
-func (m *Manager) selectDisks(isSelected func(*disk) bool) []*disk {
+func (m *Manager) selectDisks(isSelected func(*Disk) bool) []*Disk {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.catalog == nil || d.Err() != nil || !isSelected(d) })
+	return slices.DeleteFunc(slices.Clone(m.disks), func(d *Disk) bool { return d.catalog == nil || d.Err() != nil || !isSelected(d) })
 }
 
 // persistLossEpoch fails with the code Misdirected, so that the caller does not count this server as unresponsive.
 func (m *Manager) persistLossEpoch(ctx context.Context, request *protocol.PersistLossEpochRequest) (*protocol.Empty, error) {
-	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PersistCatalogsTimeout)
 	defer cancel()
 	m.session.RequestHeartbeat()
 	newest := m.witness.GetNewest()
 	for ; newest.GetLossEpoch() < request.LossEpoch || newest.GetMinLossEpoch() < request.MinLossEpoch; newest = m.witness.GetNewest() {
-		if !async.Sleep(ctx, settingsPollInterval) {
+		if !async.Sleep(ctx, SettingsPollInterval) {
 			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of loss epoch %d", request.LossEpoch)
 		}
 	}
@@ -173,7 +173,7 @@ func (m *Manager) persistLossEpoch(ctx context.Context, request *protocol.Persis
 	return new(protocol.Empty), nil
 }
 
-func (m *Manager) findGrantedDisk(survivor *protocol.SurvivingDisk) *disk {
+func (m *Manager) findGrantedDisk(survivor *protocol.SurvivingDisk) *Disk {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, d := range m.listGrantedDisksLocked() {

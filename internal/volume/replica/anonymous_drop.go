@@ -36,14 +36,14 @@ func (r *Replica) runAnonymousDropReports() {
 
 func (m *Manager) recordAnonymousDrop(_ context.Context, witness *protocol.VolumeReplica) (*protocol.Empty, error) {
 	if r := m.Get(witness.Volume); r != nil {
-		r.dropWitness.Store(witness.Replica)
+		r.anonymousDropReporter.Store(witness.Replica)
 	}
 	return new(protocol.Empty), nil
 }
 
-// checkAnonymousDrop fails while a replica with such a drop is a member of the volume.
-func (r *Replica) checkAnonymousDrop() error {
-	witnessID := r.dropWitness.Load()
+// CheckAnonymousDrop fails while a replica with such a drop is a member of the volume.
+func (r *Replica) CheckAnonymousDrop() error {
+	witnessID := r.anonymousDropReporter.Load()
 	if witnessID == 0 {
 		return nil
 	}
@@ -55,10 +55,10 @@ func (r *Replica) checkAnonymousDrop() error {
 		r.volumeID, witness.Location.GetAddress())
 }
 
-// addAnonymousDropBytes adds to DiskStatus.UnknownBytes the size of each replica that has files and fails checkAnonymousDrop.
+// addAnonymousDropBytes adds to DiskStatus.UnknownBytes the size of each replica that has files and fails CheckAnonymousDrop.
 func (m *Manager) addAnonymousDropBytes(statuses []*protocol.DiskStatus) {
 	for _, r := range m.ListReplicas() {
-		if r.checkAnonymousDrop() == nil {
+		if r.CheckAnonymousDrop() == nil {
 			continue
 		}
 		stats := r.store.GetStats()
@@ -72,7 +72,7 @@ func (m *Manager) addAnonymousDropBytes(statuses []*protocol.DiskStatus) {
 
 func (m *Manager) checkAnonymousDrops(context.Context, *protocol.Empty) (*protocol.Empty, error) {
 	for _, r := range m.ListReplicas() {
-		if err := r.checkAnonymousDrop(); err != nil && r.store.GetStats().FileCount > 0 {
+		if err := r.CheckAnonymousDrop(); err != nil && r.store.GetStats().FileCount > 0 {
 			return nil, rpc.Errorf(rpc.Conflict, "%v", err)
 		}
 	}

@@ -14,12 +14,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
-// catalogInterval bounds how far the history position on a disk lags after a crash of the process.
+// CatalogInterval bounds how far the history position on a disk lags after a crash of the process.
 // A tombstone is synced within two intervals.
-const catalogInterval = async.TickInterval
+const CatalogInterval = async.TickInterval
 
 // openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
-func (m *Manager) openCatalog(d *disk) *catalog.Catalog {
+func (m *Manager) openCatalog(d *Disk) *catalog.Catalog {
 	opened, positions, err := catalog.Open(d.Guard(), d.Directory())
 	if err != nil {
 		// Without its history, the disk could be used with metadata that is older than its files.
@@ -43,41 +43,41 @@ func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
 			continue
 		}
 		// The entry of another volume with this id stays as long as its files.
-		if m.matchesCatalog(d, volume) || isMember && !d.hasStoreLocked(volume.Id) {
-			m.putVolume(d, volume)
+		if m.MatchesCatalog(d, volume) || isMember && !d.hasStoreLocked(volume.Id) {
+			m.PutVolume(d, volume)
 		}
 	}
 }
 
-func (m *Manager) putVolume(d *disk, volume *protocol.Volume) {
+func (m *Manager) PutVolume(d *Disk, volume *protocol.Volume) {
 	d.catalog.PutVolume(volume)
 	d.catalog.SetRecoveryCount(volume, m.witness.GetRecoveryCount())
 }
 
-// syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
-func (m *Manager) syncCatalog(d *disk) error {
+// SyncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
+func (m *Manager) SyncCatalog(d *Disk) error {
 	d.catalog.PutImportSettings(m.session.GetImportSettings())
 	return d.catalog.Sync(d.getPosition)
 }
 
-func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
-	if err := m.syncCatalog(d); err != nil {
+func (m *Manager) createReplica(d *Disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
+	if err := m.SyncCatalog(d); err != nil {
 		return nil, err
 	}
 	return d.CreateReplica(id)
 }
 
 // runCatalog writes the changes of the disk's catalog, and the newest position.
-func (m *Manager) runCatalog(ctx context.Context, d *disk) {
+func (m *Manager) runCatalog(ctx context.Context, d *Disk) {
 	m.workers.Go(func() { m.runCatalogCompactions(ctx, d) })
 	var lastErr error
 	for isRunning := true; isRunning && d.Err() == nil; {
-		isRunning = async.SleepUntilTick(ctx, catalogInterval)
+		isRunning = async.SleepUntilTick(ctx, CatalogInterval)
 		position := d.getPosition()
 		if position == nil {
 			continue
 		}
-		err := errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))
+		err := errors.Join(d.catalog.StorePosition(position), m.SyncCatalog(d))
 		if err != nil && lastErr == nil {
 			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
 		}
@@ -85,8 +85,8 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 	}
 }
 
-func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
-	for async.SleepUntilTick(ctx, catalogInterval) && d.Err() == nil {
+func (m *Manager) runCatalogCompactions(ctx context.Context, d *Disk) {
+	for async.SleepUntilTick(ctx, CatalogInterval) && d.Err() == nil {
 		if m.witness.GetNewest() == nil {
 			continue
 		}
@@ -96,31 +96,8 @@ func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
 	}
 }
 
-// RecordComparison takes the result of comparing the replica with its sealed volume: the stored keys
-// that are neither committed nor deleted, and whether it has the committed content of every live file.
-func (r *Replica) RecordComparison(uncommitted bitmap.Bitmap, isComplete bool) error {
-	uncommitted, err := r.discardAbandoned(uncommitted)
-	if err != nil {
-		return err
-	}
-	r.manager.uncommitted.put(r.store, uncommitted)
-	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
-	r.isComparedAfterSeal.Store(true)
-	if !isComplete || uncommitted.Count() > 0 || r.Volume().MayLackFiles {
-		return nil
-	}
-	// A recovery takes the keys of a verified replica for all files of its volume.
-	if !r.disk.catalog.IsVerified(r.volumeID, r.id) {
-		if err = r.store.PersistKeys(); err != nil && !errors.Is(err, storage.ErrNoSpace) {
-			return err
-		}
-	}
-	r.recordVerification(err == nil)
-	return nil
-}
-
-// loadFileStates is session.GetFileStates, after it has repeated the deletes that the metadata disks have lost unnoticed.
-func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
+// LoadFileStates is session.GetFileStates, after it has repeated the deletes that the metadata disks have lost unnoticed.
+func (m *Manager) LoadFileStates(ctx context.Context, d *Disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
 	// A restart of a majority drains the volumes. In a writable one, a history that lacks a delete may have issued its id again.
 	if volume := states.GetVolume(); len(volume.GetReplicas()) == 0 || volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
@@ -141,4 +118,9 @@ func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.Replic
 	}
 	(*bitmap.Bitmap)(&states.Deleted).AddAll(missed)
 	return states, nil
+}
+
+// MatchesCatalog reports whether what the metadata says about volume applies to the files that d has under its id.
+func (m *Manager) MatchesCatalog(d *Disk, volume *protocol.Volume) bool {
+	return volume != nil && d.catalog.MatchesVolume(volume, m.witness.GetRecoveryCount())
 }

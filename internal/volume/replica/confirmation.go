@@ -17,7 +17,7 @@ import (
 // After a restart of a majority of the metadata nodes or a rebuild, the log may lack commands that only other
 // replicas have seen. A replica serves again once enough have confirmed the volume; see package readstate.
 
-// recordRestartCountsLocked follows the addition of states, for which loadFileStates has repeated the deletes.
+// recordRestartCountsLocked follows the addition of states, for which LoadFileStates has repeated the deletes.
 func (r *Replica) recordRestartCountsLocked(states *protocol.GetFileStatesResponse) {
 	if states.RestartCount > r.restartCount.Load() {
 		if states.ConfirmedRestartCount < states.RestartCount && acceptsRepeats(states.Volume) {
@@ -72,8 +72,8 @@ func (r *Replica) mayLackCommits() bool {
 	return volume.KeepsUncommitted && volume.Import == nil && (r.manager.session.GetRestartCount() > 0 || volume.IsRebuilt())
 }
 
-// lookupSaved returns the record of a file that may be served, and otherwise the error for its read. The volume must be confirmed.
-func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+// LookupSaved returns the record of a file that may be served, and otherwise the error for its read. The volume must be confirmed.
+func (r *Replica) LookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
 	var mayBeSaved bool
 	record, err := r.LookupFile(ctx, key)
 	if err == nil && record.State == protocol.FileState_FILE_STATE_NOT_SAVED && r.mayLackCommits() && !r.Volume().MayLackFiles {
@@ -84,10 +84,11 @@ func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRe
 	if err != nil {
 		return nil, err
 	}
-	return record, r.checkRead(readstate.Key{Recorded: record.State, IsDisputed: r.isDisputed(key), MayBeSaved: mayBeSaved})
+	return record, r.checkRead(readstate.Key{Recorded: record.State, IsDisputed: r.IsDisputed(key), MayBeSaved: mayBeSaved})
 }
 
-func (r *Replica) isDisputed(key uint32) bool {
+// IsDisputed reports whether only a diverged history has deleted key.
+func (r *Replica) IsDisputed(key uint32) bool {
 	_, found := slices.BinarySearch(r.Volume().DisputedKeys, key)
 	return found
 }
@@ -97,7 +98,7 @@ func (r *Replica) checkRead(key readstate.Key) error {
 	volume := r.Volume()
 	answer := readstate.Volume{HasQuorum: true, HasDisputedFiles: key.IsDisputed, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived}.State().Decide(key)
 	if answer == readstate.NotFound {
-		return newNotFoundError(key.Recorded)
+		return NewNotFoundError(key.Recorded)
 	}
 	return answer.Refusal(r.volumeID)
 }
@@ -112,11 +113,11 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 		return nil, err
 	}
-	if m.isEmptyTarget(request.Volume, request.Replica) {
+	if m.isEmptyLearner(request.Volume, request.Replica) {
 		return new(protocol.ConfirmResponse), nil
 	}
 	r := m.Get(request.Volume)
-	if r == nil || r.id != request.Replica || !r.waitUntilLoaded(ctx) || r.restartCount.Load() < request.RestartCount {
+	if r == nil || r.id != request.Replica || !r.WaitUntilLoaded(ctx) || r.restartCount.Load() < request.RestartCount {
 		return nil, rpc.Errorf(rpc.Unavailable, "replica %d of volume %d has not loaded its file states", request.Replica, request.Volume)
 	}
 	if request.Key == nil {
@@ -125,8 +126,8 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	return r.describeUncommitted(*request.Key), nil
 }
 
-// isEmptyTarget reports whether a replica is the target of a move that has no storage yet, and no tombstone.
-func (m *Manager) isEmptyTarget(volumeID, replicaID uint32) bool {
+// isEmptyLearner reports whether a replica is the target of a move that has no storage yet, and no tombstone.
+func (m *Manager) isEmptyLearner(volumeID, replicaID uint32) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	placed := m.unopened[volumeID]
@@ -144,5 +145,13 @@ func (r *Replica) describeUncommitted(key uint32) *protocol.ConfirmResponse {
 	}
 	_, err := r.store.Stat(key)
 	isStored := !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDeleted)
-	return &protocol.ConfirmResponse{MayBeSaved: isStored, LacksProof: !r.disk.hasOnlySavedFiles(r.store), IsUnacknowledged: r.IsOriginal()}
+	return &protocol.ConfirmResponse{MayBeSaved: isStored, LacksProof: !r.disk.HasOnlySavedFiles(r.store), IsUnacknowledged: r.IsOriginal()}
+}
+
+// NewNotFoundError returns the error for the read of a file that is deleted or not saved.
+func NewNotFoundError(state protocol.FileState) error {
+	if state == protocol.FileState_FILE_STATE_DELETED {
+		return rpc.Errorf(rpc.NotFound, rpc.DeletedMarker)
+	}
+	return rpc.Errorf(rpc.NotFound, "the file was never saved")
 }

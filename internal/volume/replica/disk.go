@@ -14,14 +14,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/quarantine"
 )
 
 // lineageInterval is how often a disk's lineage is checked, and written if it has changed.
 const lineageInterval = 5 * time.Second
 
-// disk is one generation of a disk. Whatever the manager needs from it that may block
+// DiskHedgeDelay is how long a request waits for a local disk before it also tries other replicas.
+const DiskHedgeDelay = 250 * time.Millisecond
+
+// Disk is one generation of a disk. Whatever the manager needs from it that may block
 // is done by its own workers, which hold no lock meanwhile.
-type disk struct {
+type Disk struct {
 	*storage.Disk
 	admission admission
 	// getPosition returns the position to store with a change of the catalog, or nil.
@@ -29,10 +33,10 @@ type disk struct {
 	lineage                       lineage
 	wakeCreation, wakeErasure     async.Signal
 	wakeMarkWrites, wakeMarkReads async.Signal
+	Calls                         sync.Map
 	tombstoneSyncs                syncQueue
 	stopWorkers                   context.CancelFunc
-	// displacementMutex guards the temporary file of a displaced copy.
-	displacementMutex sync.Mutex
+	quarantine                    *quarantine.Directory
 	// unmatchedKeys are those that failed the last comparison of a retired replica. Only runErasure uses it.
 	unmatchedKeys map[storage.ReplicaID][]uint32
 	// observedRetirements has the storage.ReplicaID of each unerased replica that was in service until its retirement.
@@ -41,9 +45,9 @@ type disk struct {
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.
 	catalog    *catalog.Catalog // Set once, with generation.
-	// displacedDigests is by volume, as of the start. It is set once, with generation.
-	displacedDigests map[uint32]displacedDigests
-	grant            *protocol.DiskGrant
+	// quarantinedDigests is by volume, as of the start. It is set once, with generation.
+	quarantinedDigests map[uint32]quarantinedDigests
+	grant              *protocol.DiskGrant
 	// isUsable is set once the volumes have been listed at or after listingIndex. The key floors
 	// of the grant are known by then, and no command with an earlier token can follow.
 	isUsable     bool
@@ -55,7 +59,7 @@ type disk struct {
 }
 
 // listUnverifiedVolumesLocked omits the volumes of catalog.Entry.VerifiedReplica, which holds in every copy of the disk that records it.
-func (d *disk) listUnverifiedVolumesLocked() (volumes []uint32) {
+func (d *Disk) listUnverifiedVolumesLocked() (volumes []uint32) {
 	unverified := maps.Clone(d.stores)
 	for _, entry := range d.catalog.ListEntries() {
 		delete(unverified, storage.ReplicaID{Volume: entry.Volume.Id, Replica: entry.VerifiedReplica})
@@ -66,19 +70,11 @@ func (d *disk) listUnverifiedVolumesLocked() (volumes []uint32) {
 	return volumes
 }
 
-func (d *disk) retireLocked(id storage.ReplicaID) {
-	if store := d.stores[id]; store != nil {
-		delete(d.stores, id)
-		d.retired = append(d.retired, store)
-		d.wakeErasure.Notify()
-	}
+func (m *Manager) listGrantedDisksLocked() []*Disk {
+	return slices.DeleteFunc(slices.Clone(m.disks), func(d *Disk) bool { return d.grant == nil })
 }
 
-func (m *Manager) listGrantedDisksLocked() []*disk {
-	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.grant == nil })
-}
-
-func (m *Manager) findUsableDiskLocked(id uint64) *disk {
+func (m *Manager) findUsableDiskLocked(id uint64) *Disk {
 	for _, d := range m.disks {
 		if d.ID() == id && d.isUsable {
 			return d
@@ -104,7 +100,7 @@ func (m *Manager) RefuseDisk(id uint64, reason error) { m.config.Disks.RefuseDis
 
 // MarkDisksOutdated implements session.Inventory.
 func (m *Manager) MarkDisksOutdated() {
-	for _, d := range m.listLoadedDisks() {
+	for _, d := range m.ListLoadedDisks() {
 		d.lineage.update(func(record *lineageRecord) { record.IsOutdated = true })
 		d.stopWorkers() // runLineage writes the record before it returns.
 	}
@@ -151,7 +147,7 @@ func (m *Manager) refreshDisks() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previousCount := len(m.disks)
-	m.disks = slices.DeleteFunc(m.disks, func(d *disk) bool {
+	m.disks = slices.DeleteFunc(m.disks, func(d *Disk) bool {
 		hasFailed := !slices.Contains(working, d.Disk)
 		if hasFailed {
 			d.stopWorkers()
@@ -163,20 +159,20 @@ func (m *Manager) refreshDisks() {
 		m.session.NotifyOffersChanged()
 	}
 	for _, opened := range working {
-		if !slices.ContainsFunc(m.disks, func(d *disk) bool { return d.Disk == opened }) {
+		if !slices.ContainsFunc(m.disks, func(d *Disk) bool { return d.Disk == opened }) {
 			m.disks = append(m.disks, m.startDisk(opened))
 		}
 	}
 }
 
-func (m *Manager) startDisk(opened *storage.Disk) *disk {
+func (m *Manager) startDisk(opened *storage.Disk) *Disk {
 	ctx, cancel := context.WithCancel(m.ctx)
-	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
+	d := &Disk{Disk: opened, quarantine: quarantine.NewDirectory(opened), wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
 	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
 	d.wakeServerListWrites = async.NewSignal()
 	d.admission.granted = make(chan struct{})
 	d.getPosition = func() *history.Position { return d.admission.advance(m.witness.GetNewest()) }
-	d.SetTombstoneSync(func() error { return m.syncTombstones(d) })
+	d.SetTombstoneSync(func() error { return m.SyncTombstones(d) })
 	m.workers.Go(func() {
 		m.loadDisk(d)
 		m.workers.Go(func() { m.runLineage(ctx, d) })
@@ -185,8 +181,8 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 		case <-ctx.Done():
 			return
 		}
-		for _, run := range []func(context.Context, *disk){
-			m.runCreation, m.runErasure, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
+		for _, run := range []func(context.Context, *Disk){
+			m.runCreation, m.diskWorkers[0], m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
 		} {
 			m.workers.Go(func() { run(ctx, d) })
 		}
@@ -196,7 +192,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 
 // loadDisk stores the disk's new generation, and has it offered. A disk that
 // is too full for that is offered too: at worst, its next start finds it outdated.
-func (m *Manager) loadDisk(d *disk) {
+func (m *Manager) loadDisk(d *Disk) {
 	opened, stores := m.openCatalog(d), map[storage.ReplicaID]*storage.ReplicaStore{}
 	loadErr := d.lineage.load(d.Disk)
 	generation := d.lineage.truncateAfter(opened.GetGeneration())
@@ -208,19 +204,19 @@ func (m *Manager) loadDisk(d *disk) {
 	for _, store := range d.ListReplicas() {
 		stores[store.ID()] = store
 	}
-	displaced, err := d.loadDisplacedDigests()
+	quarantined, err := d.loadQuarantinedDigests()
 	if err != nil {
 		m.config.Logger.Error("list the displaced copies", "disk", d.Directory(), "error", d.Guard().Fail(err))
 	}
 	m.mutex.Lock()
-	d.generation, d.catalog, d.stores, d.displacedDigests = generation, opened, stores, displaced
+	d.generation, d.catalog, d.stores, d.quarantinedDigests = generation, opened, stores, quarantined
 	m.mutex.Unlock()
 	m.session.NotifyOffersChanged()
 }
 
 // runLineage writes the changes of the disk's lineage. Losing one only repeats comparisons.
 // It fails a disk whose files were restored under this process, so that it is opened again as an outdated copy.
-func (m *Manager) runLineage(ctx context.Context, d *disk) {
+func (m *Manager) runLineage(ctx context.Context, d *Disk) {
 	for isRunning := true; isRunning; {
 		isRunning = async.SleepUntilTick(ctx, lineageInterval)
 		if d.lineage.isReplaced(d.Disk) {
@@ -234,7 +230,7 @@ func (m *Manager) runLineage(ctx context.Context, d *disk) {
 }
 
 // runCreation creates the storage of the disk's new replicas, and retries those that failed.
-func (m *Manager) runCreation(ctx context.Context, d *disk) {
+func (m *Manager) runCreation(ctx context.Context, d *Disk) {
 	var retry <-chan time.Time
 	for {
 		select {
@@ -253,3 +249,21 @@ func (m *Manager) runCreation(ctx context.Context, d *disk) {
 		}
 	}
 }
+
+// Catalog returns the catalog of a disk that the manager has listed, or that has a replica.
+func (d *Disk) Catalog() *catalog.Catalog { return d.catalog }
+
+func (d *Disk) hasStoreLocked(volume uint32) bool {
+	for id := range d.stores {
+		if id.Volume == volume {
+			return true
+		}
+	}
+	return false
+}
+
+// Quarantine returns the disk's quarantined copies.
+func (d *Disk) Quarantine() *quarantine.Directory { return d.quarantine }
+
+// IsDiverged reports whether the held bits of volume prove nothing about this copy of the disk.
+func (d *Disk) IsDiverged(volume uint32) bool { return d.lineage.isDiverged(volume) }

@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
+	"github.com/mosaic-lens/smalti/internal/volume/copies"
 )
 
 // RegisterRecovery registers the procedures with which a metadata node collects the server's evidence.
@@ -25,7 +26,6 @@ func (m *Manager) RegisterRecovery() {
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
 	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
-	protocol.PersistEarlyDeletes.Handle(m.config.RPC, newEarlyDeleteLoader(m).persistDeletes)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 }
 
@@ -56,7 +56,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 	source.MaxClusterVersion = uint32(version.MaxCluster)
 	source.LacksDisk = len(offers) < len(m.config.Disks.DescribeDisks())
 	source.ImportSettings, source.Offers = m.session.GetImportSettings(), offers
-	for _, d := range m.selectDisks(func(d *disk) bool {
+	for _, d := range m.selectDisks(func(d *Disk) bool {
 		return slices.ContainsFunc(offers, func(offer *protocol.DiskOffer) bool { return offer.Disk == d.ID() })
 	}) {
 		// The server's newest position does not include that of a fenced disk.
@@ -76,14 +76,14 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 
 // diskVolume is what one disk has of a volume.
 type diskVolume struct {
-	disk   *disk
+	disk   *Disk
 	id     uint32
 	entry  *catalog.Entry
 	stores []*storage.ReplicaStore
 }
 
 // listDiskVolumes returns the volumes of disks from firstID on, in id order.
-func listDiskVolumes(disks []*disk, firstID uint32) (volumes []diskVolume) {
+func listDiskVolumes(disks []*Disk, firstID uint32) (volumes []diskVolume) {
 	for _, d := range disks {
 		byID := map[uint32]diskVolume{}
 		for _, entry := range d.catalog.ListEntries() {
@@ -107,7 +107,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 	response, size := new(protocol.ListEvidenceResponse), 0
 	disks := m.listSourceDisks(request.Disks)
 	if len(request.Disks) == 0 {
-		disks = m.listLoadedDisks()
+		disks = m.ListLoadedDisks()
 	}
 	volumes := listDiskVolumes(disks, request.FirstVolume)
 	for index, volume := range volumes {
@@ -193,7 +193,7 @@ func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.Sto
 
 func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.ReplicaStore
-	d := m.findLoadedDisk(request.Disk)
+	d := m.FindLoadedDisk(request.Disk)
 	if request.IsRebuild {
 		d = m.findSourceDisk(request.Disk)
 	}
@@ -207,23 +207,23 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 	}
 	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
 	scheme := digest.NewScheme(version.DecodeCluster(request.Format), request.Secret)
-	needsRead := request.VerifiesContent && !scheme.IsWeak() // Under a weak scheme, identifyCopy reads the content.
+	needsRead := request.VerifiesContent && !scheme.IsWeak() // Under a weak scheme, copies.Identify reads the content.
 	for position, key := range request.Keys {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if found, err := identifyCopy(scheme, stores[index], key); err == nil && (!needsRead || isCopyIntact(stores[index], key)) {
+		if found, err := copies.Identify(scheme, stores[index], key); err == nil && (!needsRead || copies.IsIntact(stores[index], key)) {
 			response.Digests[position] = found
 		} else if r := m.Get(request.Volume); request.VerifiesContent && errors.Is(err, storage.ErrCorrupt) && r != nil && r.store == stores[index] {
-			r.startRepair(key, err) // The caller keeps its store until then.
+			r.RequestRepair(key, err) // The caller keeps its store until then.
 		}
 		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))
 	}
 	return response, stores[index].Disk().Err()
 }
 
-func (m *Manager) findLoadedDisk(id uint64) *disk {
-	for _, d := range m.listLoadedDisks() {
+func (m *Manager) FindLoadedDisk(id uint64) *Disk {
+	for _, d := range m.ListLoadedDisks() {
 		if d.ID() == id {
 			return d
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
+const missedImportRetryDelay = 5 * time.Second
+
 // ErrReserved is Resolve's error for a volume id that is reserved for imports. Only an upload ends with it.
 var ErrReserved = rpc.Errorf(rpc.InvalidArgument, "the id is one of SeaweedFS, which can be read and deleted but not uploaded to: assign a new one")
 
@@ -21,7 +23,7 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 	for {
 		part, err := m.Resolve(ctx, request.Part)
 		if err == nil {
-			err = part.checkExpectedDisk(request.ExpectedDisk)
+			err = part.CheckExpectedDisk(request.ExpectedDisk)
 		}
 		if err != nil {
 			return nil, err
@@ -30,7 +32,7 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 		if state := part.Volume().Import; state.GetMapVersion() >= request.MapVersion && state.GetRevision() >= request.Revision {
 			ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 			defer cancel()
-			return newPersistResponse(part), part.disk.tombstoneSyncs.waitForSync(ctx)
+			return NewPersistResponse(part), part.disk.WaitForCatalogSync(ctx)
 		}
 		if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 			return nil, err
@@ -45,7 +47,7 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 func (m *Manager) SettleMissedImports(ctx context.Context, settle func(context.Context, *protocol.ImportState) error) error {
 	for async.SleepUntilTick(ctx, metaclient.HeartbeatInterval) {
 		var lastErr error
-		for _, d := range m.listLoadedDisks() {
+		for _, d := range m.ListLoadedDisks() {
 			for part, states := range d.catalog.ListMissedImports() {
 				for _, state := range states {
 					if err := settle(ctx, state); err != nil {
@@ -56,7 +58,7 @@ func (m *Manager) SettleMissedImports(ctx context.Context, settle func(context.C
 				}
 			}
 		}
-		if lastErr != nil && async.Sleep(ctx, failedErasureDelay) {
+		if lastErr != nil && async.Sleep(ctx, missedImportRetryDelay) {
 			m.config.Logger.Warn("apply the state of an import that a rebuild by release 0.3.0 missed", "error", lastErr)
 		}
 	}
@@ -69,7 +71,7 @@ func (m *Manager) checkMissedImports(ctx context.Context, _ *protocol.Empty) (*p
 	if _, err := m.session.WaitForBarrier(ctx, time.Now().Add(metaclient.RequestTimeout)); err != nil {
 		return nil, err
 	}
-	for _, d := range m.listLoadedDisks() {
+	for _, d := range m.ListLoadedDisks() {
 		var parts []uint32
 		for _, store := range d.ListReplicas() {
 			if id := store.ID().Volume; m.Get(id) == nil && d.catalog.GetVolume(id).GetImport() != nil {

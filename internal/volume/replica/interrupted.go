@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copies"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
@@ -53,7 +54,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted bitma
 		if states.RestartCount == 0 && key >= r.getKeyFloor() {
 			break // The log may lack the grant.
 		}
-		local, localErr := identifyCopy(r.digestScheme, r.store, key)
+		local, localErr := copies.Identify(r.digestScheme, r.store, key)
 		if errors.Is(localErr, storage.ErrUnreadable) {
 			readErr = cmp.Or(readErr, localErr)
 		}
@@ -69,7 +70,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted bitma
 			peerErr, isSkipped[member.Id] = cmp.Or(peerErr, callErr), callErr != nil
 			return slices.EqualFunc(response.GetDigests(), [][]byte{local}, bytes.Equal)
 		}
-		if localErr == nil && (r.wasVerified(key) || r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(local) ||
+		if localErr == nil && (r.WasVerified(key) || r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(local) ||
 			slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool {
 				return hasSameContent(member) && !r.isOpenSinceCreation.Load()
 			}) ||

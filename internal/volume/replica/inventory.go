@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +16,7 @@ const uploadLinger = 2 * time.Second
 // placement is a replica that the metadata places on this server, and that has no storage.
 type placement struct {
 	id   storage.ReplicaID
-	disk *disk // nil if the disk is not usable.
+	disk *Disk // nil if the disk is not usable.
 	// attempted is closed by endAttempt, when no first attempt to create the storage is pending.
 	attempted  chan struct{}
 	endAttempt func()
@@ -49,7 +48,7 @@ func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
 		statuses[index] = metaclient.ReplicaStatus{
 			Volume: r.volumeID, Replica: r.id,
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
-			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
+			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.GetMissingCount(),
 			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
 			CompactionFailed: r.compactionFailed.Load(),
 		}
@@ -79,7 +78,7 @@ func (m *Manager) SetCompactionPaused(isPaused bool) {
 // ApplyTombstones implements session.Inventory. A replica that is opened later loads them with its states.
 func (m *Manager) ApplyTombstones(volume uint32, keys []uint32) {
 	if replica := m.Get(volume); replica != nil {
-		replica.markDeleted(keys)
+		replica.MarkDeleted(keys)
 	}
 }
 
@@ -99,7 +98,7 @@ func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64
 	defer m.mutex.Unlock()
 	for _, d := range m.listGrantedDisksLocked() {
 		for id := range d.stores {
-			if volume := volumes[id.Volume]; isRetired(volume, id.Replica) && m.matchesCatalog(d, volume) {
+			if volume := volumes[id.Volume]; isRetired(volume, id.Replica) && m.MatchesCatalog(d, volume) {
 				d.retireLocked(id)
 			}
 		}
@@ -110,7 +109,7 @@ func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64
 
 // ApplyVolume implements session.Inventory. It opens, updates or retires the server's replica of volume.
 func (m *Manager) ApplyVolume(volume *protocol.Volume) {
-	volume = copyVolume(volume)
+	volume = CopyVolume(volume)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.recordVolumeLocked(volume)
@@ -124,7 +123,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	}
 	if current != nil {
 		for _, member := range current.Volume().Replicas {
-			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.matchesCatalog(d, volume) {
+			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.MatchesCatalog(d, volume) {
 				id := storage.ReplicaID{Volume: volume.Id, Replica: member.Id}
 				if !current.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
 					d.observedRetirements.Store(id, nil)
@@ -137,14 +136,8 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	m.changed.Notify()
 }
 
-// isRetired reports whether volume, which may be nil, has permanently removed a replica.
-func isRetired(volume *protocol.Volume, replicaID uint32) bool {
-	return replicaID < volume.GetNextReplica() &&
-		!slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Id == replicaID })
-}
-
-// copyVolume returns a deep copy. A decoded message refers to the bytes of its whole response.
-func copyVolume(volume *protocol.Volume) *protocol.Volume {
+// CopyVolume returns a deep copy. A decoded message refers to the bytes of its whole response.
+func CopyVolume(volume *protocol.Volume) *protocol.Volume {
 	encoded, _ := volume.MarshalVT() // Neither step fails for a message that was decoded.
 	copied := new(protocol.Volume)
 	_ = copied.UnmarshalVT(encoded)
@@ -153,7 +146,7 @@ func copyVolume(volume *protocol.Volume) *protocol.Volume {
 
 // placeLocked opens the server's replica of volume, if it has one, or has its storage created. It closes any other.
 func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
-	m.closeShadowedReplicasLocked(volume.Id)
+	m.closeColocatedReplicasLocked(volume.Id)
 	id, d := m.findLocalMemberLocked(volume)
 	if current := m.replicas[volume.Id]; current != nil {
 		if current.id == id.Replica && current.disk == d {
@@ -190,9 +183,9 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		}
 		m.replicas[volume.Id] = replica
 		if replica.hasFencedEarlierVotes() {
-			replica.startLoading()
+			replica.StartLoading()
 		}
-		if replica.isMoveTarget() {
+		if replica.isLearner() {
 			m.workers.Go(func() { replica.runMoveSync(m.ctx) })
 		}
 	case placed != nil:
@@ -211,11 +204,11 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 
 // findLocalMemberLocked returns the server's replica of volume, or a zero id, and its disk if that is usable.
 // Of several, as after the move of a disk, it returns the first on a usable disk.
-func (m *Manager) findLocalMemberLocked(volume *protocol.Volume) (id storage.ReplicaID, d *disk) {
+func (m *Manager) findLocalMemberLocked(volume *protocol.Volume) (id storage.ReplicaID, d *Disk) {
 	for _, member := range volume.Replicas {
 		if member.Server == m.session.ServerID() && d == nil {
 			id, d = storage.ReplicaID{Volume: volume.Id, Replica: member.Id}, m.findUsableDiskLocked(member.Disk)
-			if d != nil && !m.matchesCatalog(d, volume) {
+			if d != nil && !m.MatchesCatalog(d, volume) {
 				d = nil
 			}
 		}
@@ -238,7 +231,7 @@ func (m *Manager) placeAllLocked() {
 	m.changed.Notify()
 }
 
-func (m *Manager) listUnopened(d *disk) (unopened []*placement) {
+func (m *Manager) listUnopened(d *Disk) (unopened []*placement) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, placed := range m.unopened {

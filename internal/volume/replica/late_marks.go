@@ -18,17 +18,17 @@ const (
 
 // runLateMarks is runMarkReads for the volumes from before cluster version 3, whose replicas keep their marks.
 // Its first pass can take hours, which the marks of new files must not wait for.
-func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
+func (m *Manager) runLateMarks(ctx context.Context, d *Disk) {
 	for async.SleepUntilTick(ctx, lateMarkInterval) {
 		var replicas []*Replica
 		var volumes []uint32
 		for _, r := range m.ListReplicas() {
-			if r.disk == d && !r.hasMarks() {
+			if r.disk == d && !r.HasMarks() {
 				replicas, volumes = append(replicas, r), append(volumes, r.volumeID)
 			}
 		}
 		// The sync precedes the marks, which would take the space of the entries. The next tick retries a failure.
-		if d.catalog.KeepMarks(volumes) != nil || m.syncCatalog(d) != nil {
+		if d.catalog.KeepMarks(volumes) != nil || m.SyncCatalog(d) != nil {
 			continue
 		}
 		for _, r := range replicas {
@@ -58,16 +58,16 @@ func (r *Replica) compareQueuedCopies(ctx context.Context) {
 		}
 		heldKeys[member.Id] = states.Held
 	}
-	_ = r.visitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
+	_ = r.VisitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
 		holders := slices.DeleteFunc(slices.Clone(members), func(member *protocol.VolumeMember) bool { return !heldKeys[member.Id].Contains(key) })
-		if !r.wasVerified(key) && !r.IsDeleted(key) && !r.compareWithHolders(ctx, key, holders, true) {
+		if !r.WasVerified(key) && !r.IsDeleted(key) && !r.compareWithHolders(ctx, key, holders, true) {
 			r.mutex.Lock()
 			r.unproven.Add(key)
 			r.mutex.Unlock()
 			r.SetRepairHint()
 		}
 		if size, _ := r.store.GetSize(key); r.digestScheme.IsWeak() && size > maxUnpacedComparisonBytes { // The comparison has read the whole file.
-			return r.disk.Guard().WaitUntilIdle(ctx, maxComparisonDelay)
+			return r.disk.Guard().WaitUntilIdle(ctx, MaxComparisonDelay)
 		}
 		return nil
 	})

@@ -20,13 +20,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/diskset"
-	"github.com/mosaic-lens/smalti/internal/disk/readcache"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -36,9 +34,8 @@ import (
 type Config struct {
 	Session *metaclient.Session
 	// Witness is that of Session.
-	Witness   *history.Witness
-	Disks     *diskset.Set
-	ReadCache *readcache.Cache
+	Witness *history.Witness
+	Disks   *diskset.Set
 
 	Version *version.Active
 	Logger  *slog.Logger
@@ -55,12 +52,14 @@ type Manager struct {
 	session *metaclient.Session
 	witness *history.Witness
 	metrics *metrics
+	// startRepair and diskWorkers are set before Run.
+	diskWorkers []func(context.Context, *Disk)
+	startRepair func(r *Replica, key uint32, localErr error)
 
 	// ctx bounds background work, and ends when Run returns.
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers async.Tracker
-	readers *async.WorkerPool // Of the local disks.
 
 	// incarnation is random, and changes whenever a replica is closed.
 	incarnation atomic.Uint64
@@ -72,44 +71,56 @@ type Manager struct {
 
 	openFiles   [openFileShardCount]openFileShard
 	reports     reportQueue
-	repairs     repairSet
 	readFaults  readFaultSet
-	uncommitted uncommittedSet
-	copyHedger  rpc.Hedger
-	diskHedges  *semaphore.Weighted
+	uncommitted UncommittedSet
 
 	// mutex is never held during disk I/O.
-	mutex    sync.RWMutex
-	disks    []*disk               // The working ones.
-	replicas map[uint32]*Replica   // By volume.
-	unopened map[uint32]*placement // By volume; disjoint from replicas.
-	shadowed map[uint32][]*Replica // By volume; see openShadowedReplicas.
+	mutex     sync.RWMutex
+	disks     []*Disk               // The working ones.
+	replicas  map[uint32]*Replica   // By volume.
+	unopened  map[uint32]*placement // By volume; disjoint from replicas.
+	colocated map[uint32][]*Replica // By volume; see OpenColocatedReplicas.
 }
 
 // NewManager returns a manager that has no replicas until Run has registered the server.
 func NewManager(config Config) *Manager {
 	m := &Manager{
 		config: config, session: config.Session, witness: config.Witness,
-		changed:    async.NewSignal(),
-		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
-		diskHedges: semaphore.NewWeighted(maxDiskHedgeCount),
-		replicas:   map[uint32]*Replica{},
-		unopened:   map[uint32]*placement{},
-		shadowed:   map[uint32][]*Replica{},
+		changed:   async.NewSignal(),
+		replicas:  map[uint32]*Replica{},
+		unopened:  map[uint32]*placement{},
+		colocated: map[uint32][]*Replica{},
 	}
 	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.readers = async.NewWorkerPool(m.ctx)
 	m.metrics = newMetrics(m)
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
-	protocol.PersistTombstones.Handle(config.RPC, m.persistTombstones)
-	protocol.PersistAllTombstones.Handle(config.RPC, m.persistAllTombstones)
 	protocol.PersistMove.Handle(config.RPC, m.persistMove)
-	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.listUncommittedCopies)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)
 	protocol.ConfirmReplica.Handle(config.RPC, m.confirmReplica)
+	protocol.ListUncommittedHolders.Handle(m.config.RPC, m.listUncommittedHolders)
+	protocol.CheckMissedImports.Handle(m.config.RPC, m.checkMissedImports)
+	protocol.CheckAnonymousDrops.Handle(m.config.RPC, m.checkAnonymousDrops)
+	protocol.ReportAnonymousDrop.Handle(m.config.RPC, m.recordAnonymousDrop)
 	return m
+}
+
+// Config returns the argument of NewManager.
+func (m *Manager) Config() Config { return m.config }
+
+// Context ends when the session has stopped, before Run returns.
+func (m *Manager) Context() context.Context { return m.ctx }
+
+// HandleRepairRequests sets the function that serves Replica.RequestRepair. It must precede Run.
+func (m *Manager) HandleRepairRequests(startRepair func(r *Replica, key uint32, localErr error)) {
+	m.startRepair = startRepair
+}
+
+// AddDiskWorker has run called for each disk after its first grant. It must precede Run, which waits for
+// those calls. Their context ends when the disk leaves service.
+func (m *Manager) AddDiskWorker(run func(context.Context, *Disk)) {
+	m.diskWorkers = append(m.diskWorkers, run)
 }
 
 // Run runs the session and the workers of the disks until ctx ends.
@@ -141,7 +152,7 @@ func (m *Manager) CheckReady(ctx context.Context) error {
 	defer cancel()
 	for _, replica := range m.ListReplicas() {
 		// Until then it refuses the uploads that were assigned before a restart.
-		if replica.hasFencedEarlierVotes() && !replica.waitUntilLoaded(ctx) {
+		if replica.hasFencedEarlierVotes() && !replica.WaitUntilLoaded(ctx) {
 			return rpc.Errorf(rpc.Unavailable, "the file states of volume %d are not loaded", replica.volumeID)
 		}
 	}
@@ -229,7 +240,7 @@ func (m *Manager) waitForCreation(ctx context.Context, volume uint32) (isUnopene
 	}
 	var redirect <-chan time.Time
 	if prefersRedirect {
-		redirect = time.After(diskHedgeDelay)
+		redirect = time.After(DiskHedgeDelay)
 	}
 	select {
 	case <-redirect:

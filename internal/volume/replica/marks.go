@@ -22,15 +22,21 @@ const (
 	markWriteGap = 10 * time.Millisecond
 	// markRetryDelay follows a write that has failed.
 	markRetryDelay = time.Second
+	// markCleanupInterval is how often obsolete marks are dropped.
+	markCleanupInterval = 30 * time.Second
+
+	// A comparison reads ComparisonPageLength files at a time, and waits up to MaxComparisonDelay for an idle disk in between.
+	ComparisonPageLength = 64
+	MaxComparisonDelay   = time.Second
 )
 
-// hasMarks reports whether the replicas of the volume have recorded marks since its creation.
-func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
+// HasMarks reports whether the replicas of the volume have recorded marks since its creation.
+func (r *Replica) HasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
-// needsMarks is false for a replica that can have only committed content: one that a move added to a volume
+// NeedsMarks is false for a replica that can have only committed content: one that a move added to a volume
 // with marks, or that was verified with a linear history.
-func (r *Replica) needsMarks() bool {
-	return (replicaset.IsInitial(r.id) || !r.hasMarks()) && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
+func (r *Replica) NeedsMarks() bool {
+	return (replicaset.IsInitial(r.id) || !r.HasMarks()) && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.
@@ -65,7 +71,7 @@ func (r *Replica) setMark(key uint32, mark catalog.Mark) {
 
 // queueMarkLocked has runMarkReads mark the copy of a verified key.
 func (r *Replica) queueMarkLocked(key uint32) {
-	if r.needsMarks() || !r.hasMarks() {
+	if r.NeedsMarks() || !r.HasMarks() {
 		r.unmarked.Add(key)
 		r.disk.wakeMarkReads.Notify()
 	}
@@ -73,7 +79,7 @@ func (r *Replica) queueMarkLocked(key uint32) {
 
 // queueMissingMarksLocked precedes the addition of held to the verified keys. A crash may have taken their marks.
 func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) {
-	if !r.needsMarks() && r.hasMarks() {
+	if !r.NeedsMarks() && r.HasMarks() {
 		return
 	}
 	for key := range held.Subtract(r.verified).Subtract(r.deleted).Keys() {
@@ -88,31 +94,11 @@ func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) {
 	}
 }
 
-// recordVerification records that the replica is verified, which may replace its marks. It first compares
-// them with the copies that an earlier process stored, since those may be from another backup than the catalog.
-func (r *Replica) recordVerification(isIndexDurable bool) {
-	r.mutex.RLock()
-	keys := r.unchecked.Subtract(r.deleted)
-	r.mutex.RUnlock()
-	if keys.Count() == 0 || !r.needsMarks() || r.disk.catalog.IsVerified(r.volumeID, r.id) {
-		r.storeVerification(isIndexDurable)
-	} else if r.isCheckingMarks.CompareAndSwap(false, true) {
-		r.manager.workers.Go(func() {
-			defer r.isCheckingMarks.Store(false)
-			if err := r.repairContradictedCopies(r.manager.ctx, keys); err == nil {
-				r.storeVerification(isIndexDurable)
-			} else if async.Sleep(r.manager.ctx, erasureRetryInterval) {
-				r.SetRepairHint()
-			}
-		})
-	}
-}
-
-// storeVerification keeps the marks of a replica without a linear history. Another copy of its disk may have taken a
+// StoreVerification keeps the marks of a replica without a linear history. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 // Unless isIndexDurable is set, it also keeps them as the only evidence of a key whose record header is damaged later.
-func (r *Replica) storeVerification(isIndexDurable bool) {
-	if r.needsMarks() && (!r.hasLinearHistory || !r.hasMarks() || !isIndexDurable) {
+func (r *Replica) StoreVerification(isIndexDurable bool) {
+	if r.NeedsMarks() && (!r.hasLinearHistory || !r.HasMarks() || !isIndexDurable) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
@@ -121,10 +107,10 @@ func (r *Replica) storeVerification(isIndexDurable bool) {
 
 // RecordShutdown follows the last upload of the process. It lets the next one continue the linear histories.
 func (m *Manager) RecordShutdown() {
-	for _, d := range m.listLoadedDisks() {
+	for _, d := range m.ListLoadedDisks() {
 		var volumes []uint32
 		for _, r := range m.ListReplicas() {
-			if r.disk == d && r.hasLinearHistory && r.hasMarks() && r.needsMarks() {
+			if r.disk == d && r.hasLinearHistory && r.HasMarks() && r.NeedsMarks() {
 				volumes = append(volumes, r.volumeID)
 			}
 		}
@@ -135,21 +121,12 @@ func (m *Manager) RecordShutdown() {
 	}
 }
 
-func (r *Replica) repairContradictedCopies(ctx context.Context, keys bitmap.Bitmap) error {
-	return r.visitInIdleTime(ctx, keys, func(key uint32) error {
-		if local, err := r.store.Stat(key); err == nil && r.isVerified(key, local.Digest) || r.IsDeleted(key) {
-			return nil
-		}
-		return r.Repair(ctx, []uint32{key}, nil)
-	})
-}
-
-// visitInIdleTime stops at the first error, or when the replica is closed.
-func (r *Replica) visitInIdleTime(ctx context.Context, keys bitmap.Bitmap, visit func(key uint32) error) error {
+// VisitInIdleTime stops at the first error, or when the replica is closed.
+func (r *Replica) VisitInIdleTime(ctx context.Context, keys bitmap.Bitmap, visit func(key uint32) error) error {
 	visitCount := 0
 	for key := range keys.Keys() {
-		if visitCount++; visitCount%comparisonPageLength == 0 {
-			if err := r.disk.Guard().WaitUntilIdle(ctx, maxComparisonDelay); err != nil {
+		if visitCount++; visitCount%ComparisonPageLength == 0 {
+			if err := r.disk.Guard().WaitUntilIdle(ctx, MaxComparisonDelay); err != nil {
 				return err
 			}
 		}
@@ -163,7 +140,8 @@ func (r *Replica) visitInIdleTime(ctx context.Context, keys bitmap.Bitmap, visit
 	return nil
 }
 
-func (r *Replica) contradictsMark(key uint32, digest storage.Digest) bool {
+// ContradictsMark reports whether key has the commit mark of a content without digest.
+func (r *Replica) ContradictsMark(key uint32, digest storage.Digest) bool {
 	mark := r.disk.catalog.GetMark(r.volumeID, key)
 	return mark != 0 && mark != catalog.ComputeMark(digest[:])
 }
@@ -171,14 +149,14 @@ func (r *Replica) contradictsMark(key uint32, digest storage.Digest) bool {
 // verifyByMark verifies the copy of a saved file whose held bit proves nothing, or that has no holder. The
 // copies of other holders take precedence over a mark, which may be of a commit that the metadata has lost.
 func (r *Replica) verifyByMark(key uint32, record *protocol.FileRecord) {
-	if record.State != protocol.FileState_FILE_STATE_SAVED || len(record.PinnedDigest) > 0 || !r.hasMarks() || r.wasVerified(key) ||
-		len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, r.isMember) {
+	if record.State != protocol.FileState_FILE_STATE_SAVED || len(record.PinnedDigest) > 0 || !r.HasMarks() || r.WasVerified(key) ||
+		len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, r.IsMember) {
 		return
 	}
 	if replicaset.IsInitial(r.id) && r.disk.catalog.GetMark(r.volumeID, key) == 0 {
 		return
 	}
-	if local, err := r.store.Stat(key); err == nil && !r.contradictsMark(key, local.Digest) {
+	if local, err := r.store.Stat(key); err == nil && !r.ContradictsMark(key, local.Digest) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.verified.Add(key)
@@ -186,7 +164,7 @@ func (r *Replica) verifyByMark(key uint32, record *protocol.FileRecord) {
 }
 
 // runMarkWrites writes the disk's new marks. runCatalog syncs them.
-func (m *Manager) runMarkWrites(ctx context.Context, d *disk) {
+func (m *Manager) runMarkWrites(ctx context.Context, d *Disk) {
 	for ctx.Err() == nil {
 		select {
 		case <-d.wakeMarkWrites:
@@ -205,13 +183,13 @@ func (m *Manager) runMarkWrites(ctx context.Context, d *disk) {
 }
 
 // runMarkReads marks the verified copies whose digests only the disk has, and drops the marks of erased replicas and deleted files.
-func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
+func (m *Manager) runMarkReads(ctx context.Context, d *Disk) {
 	var deletedMarks map[uint32]bitmap.Bitmap
-	for cleanup := time.Tick(erasureRetryInterval); ; {
+	for cleanup := time.Tick(markCleanupInterval); ; {
 		select {
 		case <-d.wakeMarkReads:
 			for _, r := range m.ListReplicas() {
-				if r.disk == d && r.hasMarks() {
+				if r.disk == d && r.HasMarks() {
 					r.markQueuedCopies(ctx)
 				}
 			}
@@ -239,14 +217,21 @@ func (r *Replica) markQueuedCopies(ctx context.Context) {
 	keys := r.unmarked
 	r.unmarked = nil
 	r.mutex.Unlock()
-	_ = r.visitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
+	_ = r.VisitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
 		local, err := r.store.Stat(key)
-		if err != nil || !r.needsMarks() {
+		if err != nil || !r.NeedsMarks() {
 			return nil //nolint:nilerr // The repair of an unreadable copy queues it again.
 		}
-		if pinned := r.getPinned(key); pinned == nil && !r.contradictsMark(key, local.Digest) || pinned != nil && pinned.getDigest() == local.Digest {
+		if pinned := r.GetPinned(key); pinned == nil && !r.ContradictsMark(key, local.Digest) || pinned != nil && pinned.Digest() == local.Digest {
 			r.setMark(key, catalog.ComputeMark(local.Digest[:]))
 		}
 		return nil
 	})
+}
+
+// ListUncheckedMarks returns the live keys whose marks an earlier process recorded.
+func (r *Replica) ListUncheckedMarks() bitmap.Bitmap {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.unchecked.Subtract(r.deleted)
 }

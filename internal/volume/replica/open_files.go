@@ -16,9 +16,8 @@ import (
 
 const (
 	// copyLeaseTime is how long a file counts as open after another replica has read a part of it.
-	copyLeaseTime        = 4 * time.Second
-	leaseRenewalInterval = time.Second
-	openFileShardCount   = 64
+	copyLeaseTime      = 4 * time.Second
+	openFileShardCount = 64
 )
 
 type storedFile struct {
@@ -65,7 +64,8 @@ func (r *Replica) updateOpenFile(key uint32, change func(openFile) openFile) {
 	}
 }
 
-func (r *Replica) addOpenCount(key uint32, delta int) {
+// AddOpenCount changes the number of readers of key. Its copy stays in the store while there are any.
+func (r *Replica) AddOpenCount(key uint32, delta int) {
 	r.updateOpenFile(key, func(file openFile) openFile {
 		file.openCount += delta
 		return file
@@ -85,8 +85,8 @@ func (r *Replica) DeferOpenFiles(keys []uint32) []uint32 {
 	})
 }
 
-// retainIfOpen precedes a tombstone of key that cannot be deferred.
-func (r *Replica) retainIfOpen(key uint32) {
+// RetainIfOpen precedes a tombstone of key that cannot be deferred.
+func (r *Replica) RetainIfOpen(key uint32) {
 	r.updateOpenFile(key, func(file openFile) openFile {
 		if file.isTombstoneQueued = file.openCount > 0; file.isTombstoneQueued {
 			r.store.RetainFile(key)
@@ -109,12 +109,12 @@ func findOpenReplica(shards []openFileShard, matches func(storedFile) bool) (fou
 	return found
 }
 
-func (m *Manager) hasOpenFiles(store *storage.ReplicaStore) bool {
+func (m *Manager) HasOpenFiles(store *storage.ReplicaStore) bool {
 	return findOpenReplica(m.openFiles[:], func(id storedFile) bool { return id.store == store }) != nil
 }
 
-// resolveCopy is Resolve, but also finds a retired replica from which request continues a download.
-func (m *Manager) resolveCopy(ctx context.Context, request *protocol.ReadCopyRequest) (*Replica, error) {
+// ResolveCopy is Resolve, but also finds a retired replica from which request continues a download.
+func (m *Manager) ResolveCopy(ctx context.Context, request *protocol.ReadCopyRequest) (*Replica, error) {
 	if len(request.Digest) > 0 && m.Get(request.Volume) == nil {
 		matches := func(id storedFile) bool { return id.key == request.Key && id.store.ID().Volume == request.Volume }
 		if retired := findOpenReplica(m.openFiles[request.Key%openFileShardCount:][:1], matches); retired != nil {
@@ -124,8 +124,8 @@ func (m *Manager) resolveCopy(ctx context.Context, request *protocol.ReadCopyReq
 	return m.Resolve(ctx, request.Volume)
 }
 
-// extendLease keeps the file of key open for copyLeaseTime.
-func (r *Replica) extendLease(key uint32) {
+// ExtendLease keeps the file of key open for copyLeaseTime.
+func (r *Replica) ExtendLease(key uint32) {
 	r.updateOpenFile(key, func(file openFile) openFile {
 		if file.leaseEnd.IsZero() {
 			file.openCount++
@@ -145,22 +145,4 @@ func (r *Replica) expireLease(key uint32) {
 			return file
 		})
 	}
-}
-
-// startLeaseRenewals keeps the file open at the other replicas until Close, if Open returned it.
-func (f *File) startLeaseRenewals() {
-	if !f.isCounted || f.stopRenewals != nil {
-		return
-	}
-	r := f.replica
-	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: f.key, Digest: slices.Clone(f.Info.Digest[:])}
-	ctx, cancel := context.WithCancel(r.manager.ctx)
-	f.stopRenewals = cancel
-	r.manager.workers.Go(func() {
-		for async.Sleep(ctx, leaseRenewalInterval) {
-			for _, address := range r.listAddresses()[1:] {
-				protocol.ReadCopy.Send(r.manager.config.Peers.Client(address), request)
-			}
-		}
-	})
 }

@@ -12,18 +12,18 @@ import (
 )
 
 const (
-	persistCatalogsTimeout = 10 * time.Second
-	settingsPollInterval   = 10 * time.Millisecond
+	PersistCatalogsTimeout = 10 * time.Second
+	SettingsPollInterval   = 10 * time.Millisecond
 )
 
 // persistCatalogs fails with the code Misdirected, so that the caller does not count this server as unresponsive.
 func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.PersistCatalogsRequest) (*protocol.Empty, error) {
-	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PersistCatalogsTimeout)
 	defer cancel()
 	m.session.RequestHeartbeat()
 	for m.config.Version.Get() < version.DecodeCluster(request.ClusterVersion) || m.witness.GetNewest() == nil ||
 		m.session.GetImportSettings().GetRevision() < request.ImportRevision || request.IsMigrated && m.witness.GetNewest().GetIsMigrating() {
-		if !async.Sleep(ctx, settingsPollInterval) {
+		if !async.Sleep(ctx, SettingsPollInterval) {
 			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of cluster version %d and revision %d of the import settings", request.ClusterVersion, request.ImportRevision)
 		}
 	}
@@ -41,10 +41,10 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 	return new(protocol.Empty), nil
 }
 
-func (m *Manager) persistCatalog(d *disk) error {
+func (m *Manager) persistCatalog(d *Disk) error {
 	position := d.getPosition()
 	if position == nil || m.witness.GetNewest() == nil {
 		return errors.New("the metadata nodes have not checked the history of a new disk")
 	}
-	return errors.Join(d.catalog.SyncPosition(position), m.syncCatalog(d))
+	return errors.Join(d.catalog.SyncPosition(position), m.SyncCatalog(d))
 }

@@ -2,52 +2,50 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copies"
 )
 
 // Release 0.2.0 left a replaced record valid, so an index that is rebuilt from a damaged log can refer to it again. A rebuild
-// of the metadata under cluster version 2 loses the pin that refutes it. Its displaced copy still shows that it was replaced.
+// of the metadata under cluster version 2 loses the pin that refutes it. Its quarantined copy still shows that it was replaced.
 
-// displacedDigests has the keyed digests of a volume's displaced copies, by key.
-type displacedDigests map[uint32][][]byte
+// quarantinedDigests has the keyed digests of a volume's quarantined copies, by key.
+type quarantinedDigests map[uint32][][]byte
 
-func (d *disk) loadDisplacedDigests() (map[uint32]displacedDigests, error) {
-	names, err := d.Guard().ReadDir(d.Directory())
-	byVolume := map[uint32]displacedDigests{}
-	for _, name := range names {
-		if volume, key, keyedDigest, isValid := parseDisplacedName(name); isValid {
-			if byVolume[volume] == nil {
-				byVolume[volume] = displacedDigests{}
-			}
-			byVolume[volume][key] = append(byVolume[volume][key], keyedDigest)
+func (d *Disk) loadQuarantinedDigests() (map[uint32]quarantinedDigests, error) {
+	quarantined, err := d.quarantine.ListCopies()
+	byVolume := map[uint32]quarantinedDigests{}
+	for _, kept := range quarantined {
+		if byVolume[kept.Volume] == nil {
+			byVolume[kept.Volume] = quarantinedDigests{}
 		}
+		byVolume[kept.Volume][kept.Key] = append(byVolume[kept.Volume][kept.Key], kept.KeyedDigest)
 	}
 	return byVolume, err
 }
 
-// getDisplacedDigests returns nil if no earlier release can have replaced a copy of this replica.
-func (r *Replica) getDisplacedDigests() displacedDigests {
-	if r.hasMarks() || !replicaset.IsInitial(r.id) {
+// getQuarantinedDigests returns nil if no earlier release can have replaced a copy of this replica.
+func (r *Replica) getQuarantinedDigests() quarantinedDigests {
+	if r.HasMarks() || !replicaset.IsInitial(r.id) {
 		return nil
 	}
-	return r.disk.displacedDigests[r.volumeID]
+	return r.disk.quarantinedDigests[r.volumeID]
 }
 
-// checkReplacedCopies returns the held keys without a pin whose local copy may have displaced content. It adds the others to replacements.
+// checkReplacedCopies returns the held keys without a pin whose local copy may have quarantined content. It adds the others to replacements.
 func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (unproven bitmap.Bitmap) {
-	for key, keyedDigests := range r.getDisplacedDigests() {
+	for key, keyedDigests := range r.getQuarantinedDigests() {
 		isPinned := slices.ContainsFunc(states.PinnedDigests, func(pin *protocol.PinnedDigest) bool { return pin.Key == key })
-		if isPinned || !bitmap.Bitmap(states.Held).Contains(key) || r.wasVerified(key) {
+		if isPinned || !bitmap.Bitmap(states.Held).Contains(key) || r.WasVerified(key) {
 			continue
 		}
-		local, err := identifyCopy(r.digestScheme, r.store, key)
-		if err != nil || slices.ContainsFunc(keyedDigests, func(keyed []byte) bool { return bytes.Equal(keyed, local.getKeyed()) || bytes.Equal(keyed, local) }) {
+		local, err := copies.Identify(r.digestScheme, r.store, key)
+		if err != nil || slices.ContainsFunc(keyedDigests, func(keyed []byte) bool { return bytes.Equal(keyed, local.KeyedDigest()) || bytes.Equal(keyed, local) }) {
 			unproven.Add(key)
 			continue
 		}
@@ -55,21 +53,11 @@ func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (u
 		if r.replacements == nil {
 			r.replacements = map[uint32]storage.Digest{}
 		}
-		r.replacements[key] = local.getDigest()
+		r.replacements[key] = local.Digest()
 		r.mutex.Unlock()
 	}
 	return unproven
 }
 
-// pinReplacedCopy follows a comparison in which the local copy had the content of source. If its key
-// has a displaced copy, only a pin lets the next process serve it without another replica.
-func (r *Replica) pinReplacedCopy(ctx context.Context, source *File, throttle storage.Throttle) error {
-	if r.getDisplacedDigests()[source.key] == nil || r.getPinned(source.key) != nil {
-		return nil
-	}
-	saved, err := source.identify(ctx, throttle)
-	if err != nil {
-		return err
-	}
-	return r.pinDigest(ctx, source.key, saved)
-}
+// MayHaveReplacedCopy reports whether an earlier release may have replaced the copy of key.
+func (r *Replica) MayHaveReplacedCopy(key uint32) bool { return r.getQuarantinedDigests()[key] != nil }

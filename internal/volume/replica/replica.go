@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 // Replica is this server's replica of one volume. It is safe for concurrent use.
@@ -24,14 +25,14 @@ type Replica struct {
 	token        uint64 // Of the disk's grant.
 	signer       fileid.Signer
 	digestScheme *digest.Scheme
-	disk         *disk
+	disk         *Disk
 	store        *storage.ReplicaStore
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk loses its grant. From
 	// then on it gets no tombstones, so its states are stale.
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
-	isCheckingMarks     atomic.Bool
+	IsCheckingMarks     atomic.Bool
 	isMoveSynced        atomic.Bool
 	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
 	hasLinearHistory bool
@@ -41,8 +42,8 @@ type Replica struct {
 	isOpenSinceCreation atomic.Bool
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
-	// dropWitness is the id of a replica for which hasAnonymousDrop is true, or 0.
-	dropWitness atomic.Uint32
+	// anonymousDropReporter is the id of a replica for which hasAnonymousDrop is true, or 0.
+	anonymousDropReporter atomic.Uint32
 
 	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
 	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
@@ -72,7 +73,7 @@ type Replica struct {
 	// acknowledged has the keys that this replica has committed as a coordinator.
 	acknowledged bitmap.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
-	pinned map[uint32]contentID
+	pinned map[uint32]copystate.ContentID
 	// replacements has the digests that checkReplacedCopies has accepted.
 	replacements map[uint32]storage.Digest
 	// isLoaded is set while the sets include a GetFileStates response and every change since.
@@ -102,7 +103,7 @@ type Replica struct {
 	interruptedRestartCount uint32
 }
 
-func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.ReplicaStore) *Replica {
+func newReplica(manager *Manager, volume *protocol.Volume, d *Disk, store *storage.ReplicaStore) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
 		token: d.grant.Token, isDiverged: d.lineage.isDiverged(volume.Id),
@@ -112,7 +113,7 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 	replica.volume.Store(volume)
 	replica.recordComparedMarks()
 	if replica.hasAnonymousDrop() {
-		replica.dropWitness.Store(replica.id)
+		replica.anonymousDropReporter.Store(replica.id)
 		manager.workers.Go(replica.runAnonymousDropReports)
 	}
 	return replica
@@ -120,6 +121,18 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 
 // ID returns the replica's id within its volume.
 func (r *Replica) ID() uint32 { return r.id }
+
+// VolumeID returns the id of the replica's volume.
+func (r *Replica) VolumeID() uint32 { return r.volumeID }
+
+// Disk returns the disk that has the replica's store.
+func (r *Replica) Disk() *Disk { return r.disk }
+
+// IsClosed reports whether the replica is retired, or its disk has lost its grant.
+func (r *Replica) IsClosed() bool { return r.isClosed.Load() }
+
+// RequestRepair has a file repaired in the background. localErr is the error of the local copy, or nil if it has other content.
+func (r *Replica) RequestRepair(key uint32, localErr error) { r.manager.startRepair(r, key, localErr) }
 
 // Volume returns the latest ordered state of the volume. The caller must not modify it.
 func (r *Replica) Volume() *protocol.Volume { return r.volume.Load() }
@@ -174,15 +187,16 @@ func (r *Replica) MarkSaved(key uint32, isNamed bool) {
 	}
 }
 
-func (r *Replica) markVerified(key uint32) {
+// MarkVerified records that the local copy of key has the committed content.
+func (r *Replica) MarkVerified(key uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.verified.Add(key)
 	r.queueMarkLocked(key)
 }
 
-// markDeleted takes ownership of keys.
-func (r *Replica) markDeleted(keys []uint32) {
+// MarkDeleted takes ownership of keys.
+func (r *Replica) MarkDeleted(keys []uint32) {
 	r.mutex.Lock()
 	keys = slices.DeleteFunc(keys, r.deleted.Contains)
 	for _, key := range keys {
@@ -199,27 +213,27 @@ func (r *Replica) markDeleted(keys []uint32) {
 
 // pinLocked ignores a digest of the wrong length, which is an absent one.
 func (r *Replica) pinLocked(key uint32, digest []byte) {
-	if len(digest) != digestSize && len(digest) != 2*digestSize {
+	if len(digest) != copystate.DigestSize && len(digest) != 2*copystate.DigestSize {
 		return
 	}
 	if r.pinned == nil {
-		r.pinned = map[uint32]contentID{}
+		r.pinned = map[uint32]copystate.ContentID{}
 	}
 	r.pinned[key] = slices.Clone(digest)
 	r.disk.catalog.PinDigest(r.volumeID, key, digest)
 }
 
-// getPinned returns nil if key is not pinned.
-func (r *Replica) getPinned(key uint32) contentID {
+// GetPinned returns nil if key is not pinned.
+func (r *Replica) GetPinned(key uint32) copystate.ContentID {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.pinned[key]
 }
 
-// isVerified reports whether a local copy with the given digest is the committed content.
+// IsVerified reports whether a local copy with the given digest is the committed content.
 // The caller read the copy first: repair pins a digest before it replaces a
 // copy, so a copy that was opened before the replacement is still refused.
-func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
+func (r *Replica) IsVerified(key uint32, digest storage.Digest) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.isVerifiedLocked(key, digest)
@@ -227,24 +241,53 @@ func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	if pinned, isPinned := r.pinned[key]; isPinned {
-		return r.isLoaded && pinned.getDigest() == digest && (len(pinned.getKeyed()) == 0 || r.verified.Contains(key))
+		return r.isLoaded && pinned.Digest() == digest && (len(pinned.KeyedDigest()) == 0 || r.verified.Contains(key))
 	}
 	if accepted, isReplaced := r.replacements[key]; isReplaced && accepted != digest {
 		return false
 	}
-	return r.isLoaded && r.verified.Contains(key) && !r.contradictsMark(key, digest)
+	return r.isLoaded && r.verified.Contains(key) && !r.ContradictsMark(key, digest)
 }
 
-// Delete commits a tombstone, and has two replicas sync it. It returns the size of the file, or 0 if no copy is left.
-func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error) {
-	size = r.findSize(ctx, key)
-	if !r.IsDeleted(key) {
-		if err := r.manager.session.Delete(ctx, r.packFile(key)); err != nil {
-			return 0, err
-		}
-		r.markDeleted([]uint32{key})
+// PackFile returns protocol.PackFile for a key of the volume.
+func (r *Replica) PackFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }
+
+// IsLive reports whether a local copy may be served, given a barrier with no pending delete for it.
+func (r *Replica) IsLive(key uint32, digest storage.Digest) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isVerifiedLocked(key, digest) && !r.deleted.Contains(key) && !r.isClosed.Load()
+}
+
+// WasVerified reports whether a local copy of key has had the committed content, whatever its digest is now.
+func (r *Replica) WasVerified(key uint32) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.verified.Contains(key)
+}
+
+// PinDigest commits the digest of a file before its local copy is replaced. If
+// the disk is later rolled back to that copy, the pin shows that it lost, also after a loss of the metadata.
+func (r *Replica) PinDigest(ctx context.Context, key uint32, saved copystate.ContentID) error {
+	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
+		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: saved}},
+	})
+	if err != nil {
+		return err
 	}
-	return size, r.manager.ReplicateTombstone(ctx, r.packFile(key), r.Volume(), r.listAddresses())
+	r.mutex.Lock()
+	r.pinLocked(key, saved)
+	r.mutex.Unlock()
+	return r.manager.SyncCatalog(r.disk)
 }
 
-func (r *Replica) packFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }
+// ListAddresses returns those of the volume's servers, starting with this one.
+func (r *Replica) ListAddresses() []string {
+	addresses := []string{r.manager.session.Address()}
+	for _, member := range r.Volume().Replicas {
+		if member.Server != r.manager.session.ServerID() {
+			addresses = append(addresses, member.Location.GetAddress())
+		}
+	}
+	return addresses
+}

@@ -88,3 +88,14 @@ func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
 	}
 	return report
 }
+
+// FinishRepair reports held, the keys for which a repair has called MarkVerified.
+func (r *Replica) FinishRepair(ctx context.Context, held []uint32) error {
+	r.mutex.Lock()
+	r.updateDivergenceLocked()
+	r.mutex.Unlock()
+	if len(held) == 0 {
+		return nil
+	}
+	return r.manager.session.ReportHeld(ctx, r.describeHeld(held))
+}

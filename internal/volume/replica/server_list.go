@@ -18,14 +18,14 @@ func (m *Manager) runServerListUpdates() {
 			continue
 		}
 		m.serverList.Store(m.session.RefreshServerList(m.ctx, m.serverList.Load()))
-		for _, d := range m.listLoadedDisks() {
+		for _, d := range m.ListLoadedDisks() {
 			d.wakeServerListWrites.Notify()
 		}
 	}
 }
 
 // runServerListWrites keeps m.serverList on d. Each disk has its own writer, so that one that hangs delays nothing else.
-func (m *Manager) runServerListWrites(ctx context.Context, d *disk) {
+func (m *Manager) runServerListWrites(ctx context.Context, d *Disk) {
 	var written *protocol.ServerList
 	for {
 		select {

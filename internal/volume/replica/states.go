@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
@@ -22,24 +23,24 @@ func (r *Replica) confirmGrant(ctx context.Context) (isConfirmed bool, err error
 func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
-	record, err := r.manager.session.LookupFile(ctx, r.packFile(key))
+	record, err := r.manager.session.LookupFile(ctx, r.PackFile(key))
 	if err == nil {
-		r.applyRecords(ctx, []uint32{key}, []*protocol.FileRecord{record})
+		r.ApplyRecords(ctx, []uint32{key}, []*protocol.FileRecord{record})
 	}
 	return record, err
 }
 
-// verifyCopy is isVerified after the metadata has been asked. A caller's lookup
+// VerifyCopy is IsVerified after the metadata has been asked. A caller's lookup
 // does not suffice: the held bit that it found may be that of another copy of the disk.
-func (r *Replica) verifyCopy(ctx context.Context, key uint32, digest storage.Digest) bool {
-	if r.waitUntilLoaded(ctx) && !r.isVerified(key, digest) {
+func (r *Replica) VerifyCopy(ctx context.Context, key uint32, digest storage.Digest) bool {
+	if r.WaitUntilLoaded(ctx) && !r.IsVerified(key, digest) {
 		_, _ = r.LookupFile(ctx, key) // After a failure, the copy is still not verified.
 	}
-	return r.isVerified(key, digest)
+	return r.IsVerified(key, digest)
 }
 
-// applyRecords adds the facts in the results of a lookup of keys.
-func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*protocol.FileRecord) {
+// ApplyRecords adds the facts in the results of a lookup of keys.
+func (r *Replica) ApplyRecords(ctx context.Context, keys []uint32, records []*protocol.FileRecord) {
 	var deleted []uint32
 	held := map[uint32][]*protocol.VolumeMember{}
 	r.mutex.Lock()
@@ -49,14 +50,14 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 		delete(r.votes, key) // A repair may follow, and replace the copy.
 		if record.State == protocol.FileState_FILE_STATE_DELETED {
 			deleted = append(deleted, key)
-		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.isMember) {
+		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.IsMember) {
 			held[key] = record.Holders
 		}
 	}
 	r.mutex.Unlock()
-	r.markDeleted(deleted)
+	r.MarkDeleted(deleted)
 	for index, record := range records {
-		r.verifyContent(keys[index], contentID(record.PinnedDigest).getKeyed())
+		r.VerifyContent(keys[index], copystate.ContentID(record.PinnedDigest).KeyedDigest())
 	}
 	r.verifyHeldKeys(ctx, held)
 	for index, record := range records {
@@ -78,7 +79,7 @@ func (r *Replica) verifyHeldKeys(ctx context.Context, held map[uint32][]*protoco
 		case r.isDiverged && (!r.wasLoaded || r.unproven.Contains(key)):
 		case r.needsComparison(key):
 			continue
-		case r.getDisplacedDigests()[key] == nil: // Otherwise LoadStates reads the copy first.
+		case !r.MayHaveReplacedCopy(key): // Otherwise LoadStates reads the copy first.
 			r.verified.Add(key)
 			r.queueMarkLocked(key)
 		}
@@ -88,8 +89,8 @@ func (r *Replica) verifyHeldKeys(ctx context.Context, held map[uint32][]*protoco
 	r.compareUnmarkedCopies(ctx, held)
 }
 
-// isMember reports whether member is this replica, on this server.
-func (r *Replica) isMember(member *protocol.VolumeMember) bool {
+// IsMember reports whether member is this replica, on this server.
+func (r *Replica) IsMember(member *protocol.VolumeMember) bool {
 	return member.Id == r.id && member.Server == r.manager.session.ServerID()
 }
 
@@ -99,7 +100,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	r.mutex.RLock()
 	resetCount := r.resetCount
 	r.mutex.RUnlock()
-	states, err := r.manager.loadFileStates(ctx, r.disk, r.store.ID())
+	states, err := r.manager.LoadFileStates(ctx, r.disk, r.store.ID())
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		return nil, err
 	}
 	// A dropped volume has no bitmaps, and the feed may not have retired this replica yet.
-	if !isConfirmed || !slices.ContainsFunc(states.GetVolume().GetReplicas(), r.isMember) {
+	if !isConfirmed || !slices.ContainsFunc(states.GetVolume().GetReplicas(), r.IsMember) {
 		states.Held = nil
 		return states, nil
 	}
@@ -153,8 +154,8 @@ func (r *Replica) IsMissingCountKnown() bool {
 	return r.missingCount.Load() != protocol.UnknownMissingCount
 }
 
-// getMissingCount returns the count for heartbeats. A diverged replica is not intact, even if it lacks no file.
-func (r *Replica) getMissingCount() uint32 {
+// GetMissingCount returns the count for heartbeats. A diverged replica is not intact, even if it lacks no file.
+func (r *Replica) GetMissingCount() uint32 {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if count := r.missingCount.Load(); count > 0 || !r.isDiverged {
@@ -171,9 +172,9 @@ func (r *Replica) discardStates() {
 	r.SetRepairHint()
 }
 
-// startLoading returns nil if the states are loaded, and otherwise a channel
+// StartLoading returns nil if the states are loaded, and otherwise a channel
 // that is closed after an attempt to load them.
-func (r *Replica) startLoading() <-chan struct{} {
+func (r *Replica) StartLoading() <-chan struct{} {
 	r.mutex.RLock()
 	isLoaded := r.isLoaded
 	r.mutex.RUnlock()
@@ -195,9 +196,9 @@ func (r *Replica) startLoading() <-chan struct{} {
 	return r.loading
 }
 
-// waitUntilLoaded returns when the states are loaded, an attempt has failed, or ctx ends.
-func (r *Replica) waitUntilLoaded(ctx context.Context) (isLoaded bool) {
-	if loading := r.startLoading(); loading != nil {
+// WaitUntilLoaded returns when the states are loaded, an attempt has failed, or ctx ends.
+func (r *Replica) WaitUntilLoaded(ctx context.Context) (isLoaded bool) {
+	if loading := r.StartLoading(); loading != nil {
 		select {
 		case <-loading:
 		case <-ctx.Done():

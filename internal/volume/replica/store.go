@@ -20,7 +20,7 @@ func (r *Replica) StatCopy(key uint32) (storage.FileInfo, error) { return r.stor
 // StartAppend is storage.ReplicaStore.StartAppend. CheckVote precedes it.
 func (r *Replica) StartAppend(upload storage.Upload, content [][]byte, done func(storage.FileInfo, error)) {
 	r.store.StartAppend(upload, content, func(info storage.FileInfo, err error) {
-		if err == nil && r.needsMarks() {
+		if err == nil && r.NeedsMarks() {
 			r.recordVote(upload.Key, info.Digest)
 		}
 		done(info, err)

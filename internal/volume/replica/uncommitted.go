@@ -11,31 +11,46 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// uncommittedSet has the stored files of sealed volumes that are neither committed nor deleted.
+// UncommittedSet has the stored files of sealed volumes that are neither committed nor deleted.
 //
 // Such a file is nearly always left from an upload that failed. But it may be a saved file whose commit
 // a restore took from the metadata, and no disk can tell the two apart: the last sync of an upload
-// precedes its commit. So unless discardAbandoned has proof, it is kept until its id is deleted.
-type uncommittedSet struct {
+// precedes its commit. So unless package reclaim has proof, it is kept until its id is deleted.
+type UncommittedSet struct {
 	mutex sync.Mutex
 	sizes map[*storage.ReplicaStore]map[uint32]int64 // By key. None is empty.
-	// foreignBytes has, by disk, the size of the stores with files that the metadata lacks.
-	foreignBytes map[uint64]uint64
+	// orphanedBytes has, by disk, the size of the stores with files that the metadata lacks.
+	orphanedBytes map[uint64]uint64
 }
 
-func (s *uncommittedSet) setForeignBytes(disk, byteCount uint64) {
+// Uncommitted returns the uncommitted copies of all disks.
+func (m *Manager) Uncommitted() *UncommittedSet { return &m.uncommitted }
+
+// HasFiles reports whether store has a file in the set.
+func (s *UncommittedSet) HasFiles(store *storage.ReplicaStore) bool { return s.subtract(store, nil) }
+
+// ListStores returns those for which HasFiles holds.
+func (s *UncommittedSet) ListStores() []*storage.ReplicaStore {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.foreignBytes == nil {
-		s.foreignBytes = map[uint64]uint64{}
-	}
-	s.foreignBytes[disk] = byteCount
+	return slices.Collect(maps.Keys(s.sizes))
 }
 
-// put replaces the files of store.
-func (s *uncommittedSet) put(store *storage.ReplicaStore, keys bitmap.Bitmap) {
+// SetOrphanedBytes records the size of the disk's stores with files that the metadata lacks.
+func (s *UncommittedSet) SetOrphanedBytes(disk, byteCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.orphanedBytes == nil {
+		s.orphanedBytes = map[uint64]uint64{}
+	}
+	s.orphanedBytes[disk] = byteCount
+}
+
+// Put replaces the files of store.
+func (s *UncommittedSet) Put(store *storage.ReplicaStore, keys bitmap.Bitmap) {
 	sizes := map[uint32]int64{}
 	for key := range keys.Keys() {
 		sizes[key], _ = store.GetSize(key) // The size is informational.
@@ -51,7 +66,7 @@ func (s *uncommittedSet) put(store *storage.ReplicaStore, keys bitmap.Bitmap) {
 }
 
 // subtract removes deleted, and reports whether store still has a file in the set.
-func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted bitmap.Bitmap) (hasFiles bool) {
+func (s *UncommittedSet) subtract(store *storage.ReplicaStore, deleted bitmap.Bitmap) (hasFiles bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	sizes := s.sizes[store]
@@ -63,7 +78,7 @@ func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted bitmap.Bi
 
 // addUnknownBytes sets DiskStatus.UnknownBytes. It moves there the uncommitted bytes of volumes that may lack files, and those of saved files.
 func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
-	d, s := m.findLoadedDisk(status.Disk), &m.uncommitted
+	d, s := m.FindLoadedDisk(status.Disk), &m.uncommitted
 	if d == nil {
 		return
 	}
@@ -82,31 +97,31 @@ func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
 		}
 	}
 	status.UncommittedBytes -= min(byteCount, status.UncommittedBytes)
-	status.UnknownBytes = byteCount + s.foreignBytes[status.Disk]
+	status.UnknownBytes = byteCount + s.orphanedBytes[status.Disk]
 }
 
-// hasOnlySavedFiles reports whether store was added by a move, or verified after its seal.
-func (d *disk) hasOnlySavedFiles(store *storage.ReplicaStore) bool {
+// HasOnlySavedFiles reports whether store was added by a move, or verified after its seal.
+func (d *Disk) HasOnlySavedFiles(store *storage.ReplicaStore) bool {
 	id := store.ID()
 	return !replicaset.IsInitial(id.Replica) || d.catalog.IsVerified(id.Volume, id.Replica)
 }
 
-// isSavedContent reports whether the catalog proves that the copy of key in store, which has digest, was saved.
-func (d *disk) isSavedContent(store *storage.ReplicaStore, key uint32, digest storage.Digest) bool {
+// IsSavedContent reports whether the catalog proves that the copy of key in store, which has digest, was saved.
+func (d *Disk) IsSavedContent(store *storage.ReplicaStore, key uint32, digest storage.Digest) bool {
 	if mark := d.catalog.GetMark(store.ID().Volume, key); mark != 0 {
 		return mark == catalog.ComputeMark(digest[:])
 	}
-	return d.hasOnlySavedFiles(store)
+	return d.HasOnlySavedFiles(store)
 }
 
 // isMissedByRecovery reports whether the disk has a proof that key, which is uncommitted in a rebuilt volume, was saved.
-func (d *disk) isMissedByRecovery(store *storage.ReplicaStore, key uint32) bool {
+func (d *Disk) isMissedByRecovery(store *storage.ReplicaStore, key uint32) bool {
 	volume := store.ID().Volume
-	return d.catalog.GetVolume(volume).IsRebuilt() && (d.hasOnlySavedFiles(store) || d.catalog.GetMark(volume, key) != 0)
+	return d.catalog.GetVolume(volume).IsRebuilt() && (d.HasOnlySavedFiles(store) || d.catalog.GetMark(volume, key) != 0)
 }
 
 // sumBytesByDisk also forgets the files of disks that have failed.
-func (s *uncommittedSet) sumBytesByDisk() map[uint64]uint64 {
+func (s *UncommittedSet) sumBytesByDisk() map[uint64]uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.sizes, func(store *storage.ReplicaStore, _ map[uint32]int64) bool { return store.Disk().Err() != nil })
@@ -120,12 +135,12 @@ func (s *uncommittedSet) sumBytesByDisk() map[uint64]uint64 {
 }
 
 func (m *Manager) listUncommittedCopies(_ context.Context, request *protocol.ListFilesRequest) (*protocol.UncommittedCopies, error) {
-	disks, s := m.listLoadedDisks(), &m.uncommitted
+	disks, s := m.ListLoadedDisks(), &m.uncommitted
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var files []uint64
 	for store, sizes := range s.sizes {
-		index := slices.IndexFunc(disks, func(d *disk) bool { return d.Disk == store.Disk() })
+		index := slices.IndexFunc(disks, func(d *Disk) bool { return d.Disk == store.Disk() })
 		if index < 0 {
 			continue // The disk has failed.
 		}
@@ -143,4 +158,31 @@ func (r *Replica) mayHaveUncommitted() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return !r.isComparedAfterSeal.Load() || r.manager.uncommitted.subtract(r.store, r.deleted)
+}
+
+func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*protocol.VolumeReplicas, error) {
+	disks, response := m.ListLoadedDisks(), new(protocol.VolumeReplicas)
+	isComplete := len(disks) == len(m.config.Disks.DescribeDisks())
+	for _, d := range disks {
+		for _, store := range d.ListReplicas() {
+			id := store.ID()
+			if r := m.Get(id.Volume); replicaset.IsInitial(id.Replica) && (r == nil || r.store != store || r.mayHaveUncommitted()) {
+				response.Replicas = append(response.Replicas, &protocol.VolumeReplica{Volume: id.Volume, Replica: id.Replica})
+			}
+		}
+		isComplete = isComplete && d.Err() == nil
+	}
+	// A disk that is closed at a shutdown lists no replica.
+	if !isComplete || m.ctx.Err() != nil {
+		// With this code, the caller does not count this server as unresponsive.
+		return nil, rpc.Errorf(rpc.Misdirected, "a disk is out of service")
+	}
+	return response, nil
+}
+
+// RecordUncommitted takes the stored keys of the sealed volume that are neither committed nor deleted.
+func (r *Replica) RecordUncommitted(uncommitted bitmap.Bitmap) {
+	r.manager.uncommitted.Put(r.store, uncommitted)
+	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
+	r.isComparedAfterSeal.Store(true)
 }

@@ -15,7 +15,7 @@ import (
 
 // hasTrustedMarks reports whether a mark proves its copy.
 func (r *Replica) hasTrustedMarks() bool {
-	return r.hasMarks() || r.disk.catalog.AreMarksCompared(r.volumeID, r.id)
+	return r.HasMarks() || r.disk.catalog.AreMarksCompared(r.volumeID, r.id)
 }
 
 // hasUncomparedMark reports whether only an untrusted mark vouches for the local copy of key, which has digest.
@@ -26,16 +26,16 @@ func (r *Replica) hasUncomparedMark(key uint32, digest storage.Digest) bool {
 		r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(digest[:])
 }
 
-// isServedByMark follows a lookup of key, which attempts the comparison.
-func (r *Replica) isServedByMark(key uint32, digest storage.Digest) bool {
+// IsServedByMark follows a lookup of key, which attempts the comparison.
+func (r *Replica) IsServedByMark(key uint32, digest storage.Digest) bool {
 	r.mutex.RLock()
 	differs := r.differing.Contains(key)
 	r.mutex.RUnlock()
 	return !differs && r.hasUncomparedMark(key, digest)
 }
 
-// checkReplaceable fails if a server of release 0.3.0, which trusts its marks, could overrule the marked local copy.
-func (r *Replica) checkReplaceable(key uint32, digest storage.Digest) error {
+// CheckReplaceable fails if a server of release 0.3.0, which trusts its marks, could overrule the marked local copy.
+func (r *Replica) CheckReplaceable(key uint32, digest storage.Digest) error {
 	if r.manager.config.Version.Get() < version.Cluster4 && r.hasUncomparedMark(key, digest) {
 		return rpc.Errorf(rpc.Unavailable, "no other replica confirms this copy of key %d of volume %d; start and upgrade all servers, and run smalti admin finalize", key, r.volumeID)
 	}

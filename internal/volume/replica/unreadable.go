@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -28,8 +29,8 @@ type copyID struct {
 
 type readFault struct{ firstTime, lastTime time.Time }
 
-// isCopyCorrupt reports whether err, the result of reading a copy, shows that its bytes are lost.
-func (m *Manager) isCopyCorrupt(store *storage.ReplicaStore, key uint32, err error) bool {
+// IsCopyCorrupt reports whether err, the result of reading a copy, shows that its bytes are lost.
+func (m *Manager) IsCopyCorrupt(store *storage.ReplicaStore, key uint32, err error) bool {
 	if !errors.Is(err, storage.ErrUnreadable) {
 		return errors.Is(err, storage.ErrCorrupt)
 	}
@@ -65,4 +66,23 @@ func listEvidenceKeys(store *storage.ReplicaStore) (stored, tombstones bitmap.Bi
 	}
 	return nil, nil, rpc.Errorf(rpc.Unavailable, "the files of replica %v in %s cannot all be listed: %v; try again, or stop this server until the recovery is done",
 		store.ID(), store.Disk().Directory(), err)
+}
+
+// QuarantineCopy makes the content of key durable outside the store, as far as it is intact. It fails while a read fault may still end.
+func (m *Manager) QuarantineCopy(d *Disk, store *storage.ReplicaStore, scheme *digest.Scheme, key uint32) error {
+	local, err := store.Open(key)
+	if m.IsCopyCorrupt(store, key, err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer local.Close()
+	path, err := d.quarantine.WriteCopy(store.ID().Volume, key, scheme, local, func(err error) bool { return m.IsCopyCorrupt(store, key, err) })
+	if err != nil {
+		return err
+	}
+	m.metrics.quarantinedFiles.Inc()
+	m.config.Logger.Warn("a copy differs from the committed content; it is kept until its id is deleted",
+		"volume", store.ID().Volume, "key", key, "path", path)
+	return nil
 }

@@ -1,20 +1,13 @@
 package replica
 
 import (
-	"bytes"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
@@ -38,36 +31,6 @@ func failReads(operation vfs.Operation, _ string) error {
 		return syscall.EIO
 	}
 	return nil
-}
-
-func TestReadFaultDelaysTheErasureOfACopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		memory, m := vfs.NewMemory(1), &Manager{}
-		store, volume := createStoreWithFile(t, memory, []byte("the only copy")), &protocol.Volume{Id: 7, Secret: make([]byte, fileid.SecretSize)}
-		memory.SetHook(failReads)
-		require.ErrorIs(t, m.keepDisplacedCopy(nil, store, nil, 1), syscall.EIO)
-		require.ErrorIs(t, m.keepUniqueCopies(new(disk), store, volume, []uint32{1}), syscall.EIO)
-		time.Sleep(5 * time.Minute)
-		require.NoError(t, m.keepDisplacedCopy(nil, store, nil, 1))
-		require.NoError(t, m.keepUniqueCopies(new(disk), store, volume, []uint32{1}))
-	})
-}
-
-func TestDisplacedCopyHasTheBlocksAfterACorruptOne(t *testing.T) {
-	memory, content := vfs.NewMemory(1), make([]byte, 100_000)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	store := createStoreWithFile(t, memory, content)
-	file, err := memory.OpenFile("/disk/7-1.1.data", 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("corrupt"), 20_000)
-	require.NoError(t, err)
-	reader, err := store.Open(1)
-	require.NoError(t, err)
-	defer reader.Close()
-	var kept bytes.Buffer
-	require.NoError(t, writeIntactBlocks(&kept, reader, func(err error) bool { return errors.Is(err, storage.ErrCorrupt) }))
-	clear(content[16<<10 : 32<<10])
-	require.Equal(t, content, kept.Bytes())
 }
 
 func TestRecoveryGetsNoListingThatAReadFaultHasShortened(t *testing.T) {

@@ -84,7 +84,7 @@ func (r *Replica) hasFencedEarlierVotes() bool {
 // within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
 func (r *Replica) StartCommit(key uint32, holders [replicaset.Quorum]metaclient.Holder, size int64, done func(protocol.FileState, error)) {
 	r.pendingCommitCount.Add(1)
-	r.manager.session.StartCommit(metaclient.Commit{File: r.packFile(key), Holders: holders, Size: size}, func(state protocol.FileState, err error) {
+	r.manager.session.StartCommit(metaclient.Commit{File: r.PackFile(key), Holders: holders, Size: size}, func(state protocol.FileState, err error) {
 		if state == protocol.FileState_FILE_STATE_SAVED {
 			r.markAcknowledged(key)
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
@@ -33,6 +34,7 @@ const RequestOverhead = 2 << 10
 // Config holds what a Replicator needs.
 type Config struct {
 	Manager *replica.Manager
+	Reads   *read.Service
 	Buffers *bufferpool.Budget
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
@@ -45,6 +47,7 @@ type Config struct {
 // Replicator coordinates this server's uploads, and votes on those of other servers.
 type Replicator struct {
 	manager                    *replica.Manager
+	reads                      *read.Service
 	buffers                    *bufferpool.Budget
 	clients                    *rpc.Pool
 	peers                      sync.Map // Address to *peer.
@@ -65,7 +68,7 @@ type Replicator struct {
 // New returns a Replicator, and registers its procedures.
 func New(config Config) *Replicator {
 	r := &Replicator{
-		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, admission: config.Admission,
+		manager: config.Manager, reads: config.Reads, buffers: config.Buffers, clients: config.Peers, admission: config.Admission,
 		missedCopies: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",

@@ -292,10 +292,11 @@ func (u *upload) explainFailure(ctx context.Context, getSum func() (digest.Sum, 
 
 // compareSaved returns nil, and sets savedAttributes, if the saved file has the content that sum describes.
 func (u *upload) compareSaved(ctx context.Context, record *protocol.FileRecord, sum digest.Sum) error {
-	if err := u.Replica.CompareSaved(ctx, u.Key, record, sum); err != nil {
+	reader := u.replicator.reads.NewReader(u.Replica)
+	if err := reader.CompareSaved(ctx, u.Key, record, sum); err != nil {
 		return err
 	}
-	file, err := u.Replica.Open(ctx, u.Key)
+	file, err := reader.Open(ctx, u.Key)
 	if err != nil {
 		return err
 	}

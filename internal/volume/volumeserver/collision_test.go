@@ -157,7 +157,7 @@ func TestCollidingCopyThatRepairReplacesMeanwhileIsNotSent(t *testing.T) {
 	}()
 	c.waitUntil("a lookup", func() bool { return c.metadata.getCallCount("LookupFiles") > callCount })
 	c.metadata.update(func() { delete(c.metadata.gates, "LookupFiles") })
-	require.NoError(t, c.c.manager.Get(testVolume).Repair(t.Context(), []uint32{id.Key()}, nil))
+	require.NoError(t, c.c.newMaintainedReplica(c.c.manager.Get(testVolume)).Repair(t.Context(), []uint32{id.Key()}, nil))
 	release()
 	require.False(t, bytes.Equal(second, <-contents), "the losing content was sent")
 }
@@ -198,7 +198,7 @@ func TestCopyThatArrivesDuringItsRepairIsNotDisplaced(t *testing.T) {
 			c.b.plant(id, saved)
 			c.metadata.update(func() { c.metadata.committed[id.Key()] = true })
 			// The throttle is first called between the fetch and its write.
-			require.NoError(c.t, local.Repair(c.t.Context(), []uint32{id.Key()}, func(context.Context, int) error {
+			require.NoError(c.t, c.c.repairs.NewRepairer(local).Repair(c.t.Context(), []uint32{id.Key()}, func(context.Context, int) error {
 				if !hasArrived {
 					hasArrived = true
 					c.c.plant(id, arriving)

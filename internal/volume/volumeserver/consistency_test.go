@@ -205,7 +205,7 @@ func TestReadThatOpenedLosingContentDoesNotServeItAfterTheRepair(t *testing.T) {
 	request := &protocol.GetRequest{Id: protocol.EncodeFileID(id), Length: smallSize}
 	protocol.Get.Start(c.c.getClient(), request, func(response *protocol.GetResponse, _ error) { content <- response.GetContent() })
 	c.waitUntil("the read of Y", hasRead.Load)
-	require.NoError(t, c.c.manager.Get(testVolume).Repair(t.Context(), []uint32{id.Key()}, nil))
+	require.NoError(t, c.c.newMaintainedReplica(c.c.manager.Get(testVolume)).Repair(t.Context(), []uint32{id.Key()}, nil))
 	releaseRead()
 	require.Equal(t, x, <-content)
 }
@@ -238,7 +238,7 @@ func TestFileSurvivesTheReplacementOfBothHolders(t *testing.T) {
 		c.waitForHolders(id, 3)
 		release, resolved := c.metadata.delayCalls("Heartbeat"), replaced.manager.Get(testVolume)
 		c.metadata.update(func() { c.metadata.removeReplica(replaced.address) })
-		file, err := resolved.Open(t.Context(), id.Key()) // The server learns of its removal during this read, or just before.
+		file, err := replaced.reads.NewReader(resolved).Open(t.Context(), id.Key()) // The server learns of its removal during this read, or just before.
 		require.NoError(t, err)
 		var read bytes.Buffer
 		require.NoError(t, file.WriteRange(t.Context(), &read, 0, file.Info.Size))

@@ -38,7 +38,7 @@ func TestComparisonReportsADeleteAfterItsLookup(t *testing.T) {
 	c.b.stop()
 	c.c.stop()
 	c.waitUntil("the erasure", func() bool { return !c.a.hasCopy(id, makeContent(1, smallSize)) })
-	err = replica.CompareSaved(t.Context(), id.Key(), record, digest.Sum{})
+	err = c.a.reads.NewReader(replica).CompareSaved(t.Context(), id.Key(), record, digest.Sum{})
 	require.Equal(t, rpc.NotFound, rpc.CodeOf(err), "error: %v", err)
 }
 

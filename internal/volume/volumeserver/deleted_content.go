@@ -8,5 +8,7 @@ import (
 )
 
 func (s *Server) findDeletedContent(ctx context.Context, request *protocol.FindDeletedContentRequest) (*protocol.FindDeletedContentResponse, error) {
-	return s.manager.FindDeletedContent(ctx, request, func(ctx context.Context, local *replica.Replica) error { return s.maintenance.ApplyDeletes(ctx, local) })
+	return s.reclaimer.FindDeletedContent(ctx, request, func(ctx context.Context, local *replica.Replica) error {
+		return s.maintenance.ApplyDeletes(ctx, local)
+	})
 }

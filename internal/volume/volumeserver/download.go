@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/tlsbatch"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // download is an open file and the memory that is reserved for reading it.
 type download struct {
-	*replica.File
+	*read.File
 	buffers        *bufferpool.Budget
 	reservedBytes  int
 	hasExtraBuffer bool
@@ -30,7 +31,7 @@ type download struct {
 
 // OpenFile implements blobapi.Backend.
 func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
-	file, err := s.openDownload(func() (*replica.File, error) { return s.openFile(ctx, id) })
+	file, err := s.openDownload(func() (*read.File, error) { return s.openFile(ctx, id) })
 	if errors.Is(err, replica.ErrReserved) {
 		return s.imported.Open(ctx, id.Needle(), expected)
 	}
@@ -38,7 +39,7 @@ func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Ra
 }
 
 // openDownload reserves memory, and then calls open.
-func (s *Server) openDownload(open func() (*replica.File, error)) (blobapi.File, error) {
+func (s *Server) openDownload(open func() (*read.File, error)) (blobapi.File, error) {
 	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
@@ -16,7 +17,7 @@ import (
 // This file has the rules that the HTTP and RPC forms of the API share.
 
 // openFile does not distinguish an id that was never issued from a file that was never saved.
-func (s *Server) openFile(ctx context.Context, id fileid.ID) (*replica.File, error) {
+func (s *Server) openFile(ctx context.Context, id fileid.ID) (*read.File, error) {
 	local, err := s.manager.Resolve(ctx, id.Volume)
 	if err != nil {
 		return nil, err
@@ -24,7 +25,7 @@ func (s *Server) openFile(ctx context.Context, id fileid.ID) (*replica.File, err
 	if !local.IsIssued(id) {
 		return nil, newNotIssuedError(rpc.NotFound, id)
 	}
-	return local.Open(ctx, id.Key())
+	return s.reads.NewReader(local).Open(ctx, id.Key())
 }
 
 func newNotIssuedError(code rpc.Code, id fileid.ID) error {
@@ -98,5 +99,5 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 	if err != nil {
 		return 0, err
 	}
-	return local.Delete(ctx, id.Key())
+	return s.deletes.Delete(ctx, local, id.Key())
 }

@@ -170,7 +170,7 @@ func (f *moveFixture) copyFiles(skipped syncSelector) error {
 		f.checkPowerLosses(step, disk)
 	}
 	copyFile := func(id fileid.ID) {
-		require.NoError(f.t, destination.manager.Get(testVolume).Repair(f.t.Context(), []uint32{id.Key()}, nil))
+		require.NoError(f.t, destination.newMaintainedReplica(destination.manager.Get(testVolume)).Repair(f.t.Context(), []uint32{id.Key()}, nil))
 		require.Contains(f.t, f.listHeldKeys(), id.Key())
 	}
 

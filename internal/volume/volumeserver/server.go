@@ -21,8 +21,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/seaweed/serve"
+	"github.com/mosaic-lens/smalti/internal/volume/deletion"
 	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
+	"github.com/mosaic-lens/smalti/internal/volume/reclaim"
+	"github.com/mosaic-lens/smalti/internal/volume/repair"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
@@ -37,6 +41,10 @@ type Server struct {
 	uploadBuffers, readBuffers *bufferpool.Budget
 	readCache                  *readcache.Cache
 	manager                    *replica.Manager
+	reads                      *read.Service
+	repairs                    *repair.Service
+	deletes                    *deletion.Service
+	reclaimer                  *reclaim.Service
 	replicator                 *upload.Replicator
 	maintenance                *maintenance.Service
 	imported                   *serve.Service
@@ -80,23 +88,27 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Version:              environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
 	})
 	s.manager = replica.NewManager(replica.Config{
-		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks, ReadCache: s.readCache,
+		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
+	s.reads = read.New(s.manager, s.readCache)
+	s.repairs = repair.New(s.manager, s.reads)
+	s.deletes = deletion.New(s.manager, s.reads)
+	s.reclaimer = reclaim.New(s.manager, s.deletes)
 	s.replicator = upload.New(upload.Config{
-		Manager: s.manager, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
+		Manager: s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
 		Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
-	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
+	s.maintenance = maintenance.New(s.manager, s.newMaintainedReplica, config.Maintenance, environment.Logger, environment.Metrics)
 	s.imported = serve.New(s.session, &serve.Parts{
-		OpenDownload: s.openDownload, Manager: s.manager, Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
+		OpenDownload: s.openDownload, Manager: s.manager, Reads: s.reads, Deletes: s.deletes,
+		Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
 	}, s.readBuffers)
 	s.registerProcedures(environment.RPC)
 	protocol.Echo.Handle(environment.RPC, protocol.ServeEcho)
 	s.registerProbe(environment.RPC, environment.Peers)
 	s.manager.RegisterRecovery()
-	s.manager.RegisterRetiredProcedures()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
 	return s, nil
 }
@@ -133,6 +145,9 @@ func (s *Server) Run(parent context.Context) error {
 	go func() {
 		defer close(stopped)
 		runErr = group.Wait()
+		s.reads.Wait()
+		s.repairs.Wait()
+		s.deletes.Wait()
 		s.tasks.Stop()
 		s.replicator.Close()
 		s.manager.RecordShutdown()

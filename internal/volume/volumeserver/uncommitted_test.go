@@ -47,7 +47,7 @@ func TestOnlyAFileThatGotNo201IsDiscardedAfterTheSeal(t *testing.T) {
 			var uncommitted bitmap.Bitmap
 			uncommitted.Add(saved.Key())
 			uncommitted.Add(failed.Key())
-			require.NoError(t, c.b.manager.Get(testVolume).RecordComparison(uncommitted, true))
+			require.NoError(t, c.b.newMaintainedReplica(c.b.manager.Get(testVolume)).RecordComparison(uncommitted, true))
 			if test.hasProof {
 				c.waitUntil("a discarded copy", func() bool { return !c.b.hasCopy(failed, content) })
 			}

@@ -1,0 +1,86 @@
+package deletion
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+)
+
+// maxTombstoneCallCount bounds the calls in progress to one tombstoneTarget. Further deletes share
+// the next call, so a backlog of deletes does not become three times as many calls and lookups.
+const maxTombstoneCallCount = 2
+
+// tombstoneTarget includes the disk, so that a slow one delays no delete of the server's other disks.
+type tombstoneTarget struct {
+	address string
+	disk    uint64
+}
+
+type pendingTombstone struct {
+	file    uint64
+	results chan<- tombstoneResult // Has room for the result.
+}
+
+type tombstoneResult struct {
+	replicaID uint32 // From protocol.PersistResponse, or 0.
+	err       error
+}
+
+// startPersistTombstone does not block.
+func (s *Service) startPersistTombstone(target tombstoneTarget, pending pendingTombstone) {
+	volume, _ := protocol.UnpackFile(pending.file)
+	if r := s.manager.Get(volume); r != nil && target.disk != 0 {
+		s.queueTombstone(&r.Disk().Calls, target, pending)
+		return
+	}
+	go s.sendTombstones(target, []pendingTombstone{pending})
+}
+
+func (s *Service) queueTombstone(calls *sync.Map, target tombstoneTarget, pending pendingTombstone) {
+	queue, found := calls.Load(target)
+	if !found {
+		queue, _ = calls.LoadOrStore(target, &async.Coalescer[[]pendingTombstone]{
+			MaxInFlight: maxTombstoneCallCount,
+			Process:     func(batch *[]pendingTombstone) { s.sendTombstones(target, *batch) },
+		})
+	}
+	queue.(*async.Coalescer[[]pendingTombstone]).Join(func(batch *[]pendingTombstone) { *batch = append(*batch, pending) })
+}
+
+// sendTombstones repeats a refused batch for each of its files, since the refusal may concern only one.
+func (s *Service) sendTombstones(target tombstoneTarget, batch []pendingTombstone) {
+	ctx, cancel := context.WithTimeout(s.ctx, metaclient.RequestTimeout)
+	defer cancel()
+	request := &protocol.DeleteRequest{Files: make([]uint64, len(batch)), ExpectedDisk: target.disk}
+	for index, pending := range batch {
+		request.Files[index] = pending.file
+	}
+	response, err := s.callPersistTombstones(ctx, target.address, request)
+	code := rpc.CodeOf(err)
+	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
+	for _, pending := range batch {
+		if isRepeated {
+			go s.sendTombstones(target, []pendingTombstone{pending})
+		} else {
+			volume, _ := protocol.UnpackFile(pending.file)
+			pending.results <- tombstoneResult{response.GetReplicas()[volume], err}
+		}
+	}
+}
+
+func (s *Service) callPersistTombstones(ctx context.Context, address string, request *protocol.DeleteRequest) (response *protocol.PersistResponse, err error) {
+	if address == s.session.Address() {
+		response, err = s.persistTombstones(ctx, request)
+	} else {
+		response, err = protocol.PersistTombstones.Call(ctx, s.config.Peers.Client(address), request)
+	}
+	if err == nil {
+		return response, nil
+	}
+	return nil, fmt.Errorf("%s: %w", address, err)
+}

@@ -1,0 +1,40 @@
+// Package reclaim erases what a volume server no longer needs: retired replicas, orphaned
+// stores, quarantined copies and abandoned uploads. It also reports what is not erased yet.
+package reclaim
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/volume/deletion"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/replica"
+)
+
+// Service reclaims the space of one volume server. Its only goroutines are disk workers, which replica.Manager.Run joins.
+type Service struct {
+	manager *replica.Manager
+	config  replica.Config
+	session *metaclient.Session
+	deletes *deletion.Service
+	ctx     context.Context
+	workers async.Tracker
+
+	abandonedFiles prometheus.Counter
+}
+
+// New returns a service, and registers its procedures and disk workers.
+func New(manager *replica.Manager, deletes *deletion.Service) *Service {
+	config := manager.Config()
+	s := &Service{
+		manager: manager, config: config, session: config.Session, deletes: deletes, ctx: manager.Context(),
+		abandonedFiles: config.NewCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
+	}
+	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
+	protocol.ListRemainingContent.Handle(config.RPC, s.listRemainingContent)
+	manager.AddDiskWorker(s.runErasure)
+	return s
+}

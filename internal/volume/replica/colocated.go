@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+)
+
+// A server opens only its first replica of a volume; see metadata.Server.IsShadowed. The others may have the last copy of
+// a file, so they answer ReadCopy, with the checks of any replica. They take no upload, repair nothing and report nothing.
+
+func (m *Manager) OpenColocatedReplicas(volumeID uint32) []*Replica {
+	m.mutex.RLock()
+	_, members := m.listColocatedMembersLocked(volumeID)
+	replicas := m.colocated[volumeID]
+	m.mutex.RUnlock()
+	if len(members) == 0 || replicas != nil {
+		return replicas
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.colocated[volumeID] == nil {
+		volume, members := m.listColocatedMembersLocked(volumeID)
+		for _, member := range members {
+			d, id := m.findUsableDiskLocked(member.Disk), storage.ReplicaID{Volume: volumeID, Replica: member.Id}
+			if d != nil && d.stores[id] != nil && m.MatchesCatalog(d, volume) {
+				m.colocated[volumeID] = append(m.colocated[volumeID], newReplica(m, volume, d, d.stores[id]))
+			}
+		}
+	}
+	return m.colocated[volumeID]
+}
+
+func (m *Manager) listColocatedMembersLocked(volumeID uint32) (volume *protocol.Volume, members []*protocol.VolumeMember) {
+	var placedID uint32
+	if current := m.replicas[volumeID]; current != nil {
+		volume, placedID = current.Volume(), current.id
+	} else if placed := m.unopened[volumeID]; placed != nil {
+		volume, placedID = placed.volume, placed.id.Replica
+	}
+	return volume, slices.DeleteFunc(slices.Clone(volume.GetReplicas()), func(member *protocol.VolumeMember) bool {
+		return member.Server != m.session.ServerID() || member.Id == placedID
+	})
+}
+
+// closeColocatedReplicasLocked follows every change of the volume or of the disks' grants. The next request opens them again.
+func (m *Manager) closeColocatedReplicasLocked(volumeID uint32) {
+	for _, r := range m.colocated[volumeID] {
+		r.isClosed.Store(true)
+	}
+	delete(m.colocated, volumeID)
+}
