@@ -3,7 +3,6 @@ package deletion
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -33,18 +32,17 @@ type tombstoneResult struct {
 
 // startPersistTombstone does not block.
 func (s *Service) startPersistTombstone(target tombstoneTarget, pending pendingTombstone) {
-	volume, _ := protocol.UnpackFile(pending.file)
-	if r := s.manager.Get(volume); r != nil && target.disk != 0 {
-		s.queueTombstone(&r.Disk().Calls, target, pending)
+	if target.disk != 0 {
+		s.queueTombstone(target, pending)
 		return
 	}
-	go s.sendTombstones(target, []pendingTombstone{pending})
+	s.workers.Go(func() { s.sendTombstones(target, []pendingTombstone{pending}) })
 }
 
-func (s *Service) queueTombstone(calls *sync.Map, target tombstoneTarget, pending pendingTombstone) {
-	queue, found := calls.Load(target)
+func (s *Service) queueTombstone(target tombstoneTarget, pending pendingTombstone) {
+	queue, found := s.calls.Load(target)
 	if !found {
-		queue, _ = calls.LoadOrStore(target, &async.Coalescer[[]pendingTombstone]{
+		queue, _ = s.calls.LoadOrStore(target, &async.Coalescer[[]pendingTombstone]{
 			MaxInFlight: maxTombstoneCallCount,
 			Process:     func(batch *[]pendingTombstone) { s.sendTombstones(target, *batch) },
 		})
@@ -65,7 +63,7 @@ func (s *Service) sendTombstones(target tombstoneTarget, batch []pendingTombston
 	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
 	for _, pending := range batch {
 		if isRepeated {
-			go s.sendTombstones(target, []pendingTombstone{pending})
+			s.workers.Go(func() { s.sendTombstones(target, []pendingTombstone{pending}) })
 		} else {
 			volume, _ := protocol.UnpackFile(pending.file)
 			pending.results <- tombstoneResult{response.GetReplicas()[volume], err}

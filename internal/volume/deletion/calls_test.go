@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -49,10 +48,10 @@ func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64, refusalCo
 	})
 	peer, service := httptest.NewServer(procedures), newCallingService(t)
 	t.Cleanup(peer.Close)
-	syncs, results := new(sync.Map), make([]chan tombstoneResult, fileCount)
+	results := make([]chan tombstoneResult, fileCount)
 	for file := range fileCount {
 		results[file] = make(chan tombstoneResult, 1)
-		service.queueTombstone(syncs, tombstoneTarget{address: peer.Listener.Addr().String()}, pendingTombstone{file, results[file]})
+		service.queueTombstone(tombstoneTarget{address: peer.Listener.Addr().String()}, pendingTombstone{file, results[file]})
 	}
 	close(started)
 	for file := range fileCount {

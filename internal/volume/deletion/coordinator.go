@@ -76,7 +76,7 @@ func (s *Service) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		if rpc.CodeOf(err) == rpc.Misdirected {
 			lookupResult := make(chan *protocol.Volume, 1)
 			movedVolumes = lookupResult
-			go func() { lookupResult <- s.findMovedVolume(ctx, volume) }()
+			s.workers.Go(func() { lookupResult <- s.findMovedVolume(ctx, volume) })
 		}
 	}
 	if safeCount == replicaCount {

@@ -18,8 +18,8 @@ import (
 
 const dropReportInterval = 15 * time.Second
 
-// RunDropReports reports the disk's emptied replicas, whose drop would otherwise need a call from a metadata node to this server.
-func (s *Service) RunDropReports(ctx context.Context, d *replica.Disk) {
+// runDropReports reports the disk's emptied replicas, whose drop would otherwise need a call from a metadata node to this server.
+func (s *Service) runDropReports(ctx context.Context, d *replica.Disk) {
 	for async.SleepUntilTick(ctx, dropReportInterval) {
 		synced := new(protocol.VolumeReplicas)
 		for _, store := range d.ListReplicas() {

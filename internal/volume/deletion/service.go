@@ -6,6 +6,7 @@ package deletion
 
 import (
 	"context"
+	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -23,6 +24,8 @@ type Service struct {
 
 	ctx     context.Context
 	workers async.Tracker
+	// calls maps a tombstoneTarget to its *async.Coalescer[[]pendingTombstone].
+	calls sync.Map
 }
 
 // New returns a service, and registers its procedures.
@@ -32,8 +35,14 @@ func New(manager *replica.Manager, reads *read.Service) *Service {
 	protocol.PersistTombstones.Handle(config.RPC, s.persistTombstones)
 	protocol.PersistAllTombstones.Handle(config.RPC, s.persistAllTombstones)
 	protocol.PersistEarlyDeletes.Handle(config.RPC, newEarlyDeleteLoader(s).persistDeletes)
+	manager.AddDiskWorker(s.runDropReports)
 	return s
 }
 
 // Wait follows replica.Manager.Run, and returns when the service's goroutines have ended.
-func (s *Service) Wait() { s.workers.Stop() }
+func (s *Service) Wait() {
+	for _, queue := range s.calls.Range {
+		queue.(*async.Coalescer[[]pendingTombstone]).Wait()
+	}
+	s.workers.Stop()
+}

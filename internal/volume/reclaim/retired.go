@@ -33,8 +33,6 @@ type unmatchedKeys map[storage.ReplicaID][]uint32
 
 // runErasure erases the disk's retired replicas and quarantined copies.
 func (s *Service) runErasure(ctx context.Context, d *replica.Disk) {
-	s.workers.Go(func() { s.runCatalogChecks(ctx, d) })
-	s.workers.Go(func() { s.deletes.RunDropReports(ctx, d) })
 	lastUnmatched := unmatchedKeys{}
 	var kept, failed []*storage.ReplicaStore
 	for retry := time.Tick(erasureRetryInterval); ; {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -21,7 +20,6 @@ type Service struct {
 	session *metaclient.Session
 	deletes *deletion.Service
 	ctx     context.Context
-	workers async.Tracker
 
 	abandonedFiles prometheus.Counter
 }
@@ -36,5 +34,6 @@ func New(manager *replica.Manager, deletes *deletion.Service) *Service {
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
 	protocol.ListRemainingContent.Handle(config.RPC, s.listRemainingContent)
 	manager.AddDiskWorker(s.runErasure)
+	manager.AddDiskWorker(s.runCatalogChecks)
 	return s
 }

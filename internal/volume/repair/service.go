@@ -3,6 +3,7 @@ package repair
 
 import (
 	"context"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +24,8 @@ type Service struct {
 	ctx     context.Context
 	workers async.Tracker
 	repairs backgroundRepairs
+	// markChecks has each *replica.Replica for which repairContradictedCopies is running.
+	markChecks sync.Map
 }
 
 type metrics struct{ corruptReads, repairedFiles, repairedBytes prometheus.Counter }

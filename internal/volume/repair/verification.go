@@ -35,9 +35,9 @@ func (r Repairer) recordVerification(isIndexDurable bool) {
 	keys := r.ListUncheckedMarks()
 	if keys.Count() == 0 || !r.NeedsMarks() || r.Disk().Catalog().IsVerified(r.VolumeID(), r.ID()) {
 		r.StoreVerification(isIndexDurable)
-	} else if r.IsCheckingMarks.CompareAndSwap(false, true) {
+	} else if _, isRunning := r.service.markChecks.LoadOrStore(r.Replica, nil); !isRunning {
 		r.service.workers.Go(func() {
-			defer r.IsCheckingMarks.Store(false)
+			defer r.service.markChecks.Delete(r.Replica)
 			if err := r.repairContradictedCopies(r.service.ctx, keys); err == nil {
 				r.StoreVerification(isIndexDurable)
 			} else if async.Sleep(r.service.ctx, verificationRetryDelay) {

@@ -33,12 +33,9 @@ type Disk struct {
 	lineage                       lineage
 	wakeCreation, wakeErasure     async.Signal
 	wakeMarkWrites, wakeMarkReads async.Signal
-	Calls                         sync.Map
 	tombstoneSyncs                syncQueue
 	stopWorkers                   context.CancelFunc
 	quarantine                    *quarantine.Directory
-	// unmatchedKeys are those that failed the last comparison of a retired replica. Only runErasure uses it.
-	unmatchedKeys map[storage.ReplicaID][]uint32
 	// observedRetirements has the storage.ReplicaID of each unerased replica that was in service until its retirement.
 	observedRetirements sync.Map
 
@@ -181,9 +178,9 @@ func (m *Manager) startDisk(opened *storage.Disk) *Disk {
 		case <-ctx.Done():
 			return
 		}
-		for _, run := range []func(context.Context, *Disk){
-			m.runCreation, m.diskWorkers[0], m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
-		} {
+		for _, run := range append([]func(context.Context, *Disk){
+			m.runCreation, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
+		}, m.diskWorkers...) {
 			m.workers.Go(func() { run(ctx, d) })
 		}
 	})

@@ -38,11 +38,11 @@ func (r *Replica) syncMove(ctx context.Context) bool {
 	volume, addresses := r.Volume(), r.ListAddresses()[1:]
 	replicaIDs := make(chan uint32, len(addresses))
 	for _, address := range addresses {
-		go func() {
+		r.manager.workers.Go(func() {
 			// After an error, the id is 0.
 			response, _ := protocol.PersistMove.Call(callContext, r.manager.config.Peers.Client(address), &protocol.VolumeReplica{Volume: r.volumeID, Replica: r.id})
 			replicaIDs <- response.GetReplicas()[r.volumeID]
-		}()
+		})
 	}
 	synced := map[uint32]bool{}
 	hasSynced := func(index int) bool { return synced[volume.Replicas[index].Id] }

@@ -32,7 +32,6 @@ type Replica struct {
 	// then on it gets no tombstones, so its states are stale.
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
-	IsCheckingMarks     atomic.Bool
 	isMoveSynced        atomic.Bool
 	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
 	hasLinearHistory bool

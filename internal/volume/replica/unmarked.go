@@ -120,7 +120,7 @@ func (r *Replica) askHolders(ctx context.Context, key uint32, local copystate.Co
 		var hedgeTimeout <-chan time.Time
 		if askedCount < len(holders) {
 			holder := holders[(int(key)+askedCount)%len(holders)]
-			go func() { results <- r.askHolder(ctx, key, local, holder, isBackground) }()
+			r.manager.workers.Go(func() { results <- r.askHolder(ctx, key, local, holder, isBackground) })
 			askedCount, hedgeTimeout = askedCount+1, time.After(hedgeDelay)
 		}
 		select {
