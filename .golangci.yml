@@ -11,6 +11,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - intrange
     - misspell
     - nilnesserr
@@ -163,19 +164,27 @@ linters:
             - github.com/mosaic-lens/smalti/internal/cluster
             - github.com/mosaic-lens/smalti/internal/net
         pure:
-          files: ["**/internal/log/consensus/**", "**/internal/cluster/replicaset/**", "**/internal/index/names/**", "**/internal/index/schema/**", "!$test"]
+          files: ["**/internal/log/consensus/**", "**/internal/cluster/replicaset/**", "**/internal/volume/copystate/**", "**/internal/volume/retention/**", "**/internal/index/names/**", "**/internal/index/schema/**", "!$test"]
           deny:
             - {pkg: "context$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "net$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "os$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "sync$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "github.com/mosaic-lens/smalti/internal/net", desc: "a pure package has no goroutine or I/O"}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: '^storage\.(Replace|ReplicaStore\.(Erase|Discard|DiscardCopies|Delete|StartDelete|PersistDelete|ReleaseUnscannedRanges))$'
+          msg: an erasure needs retention.CanErase; the files that call both are excluded in .golangci.yml
     misspell:
       locale: US
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path: '_test\.go$|^benchmarks/|^internal/disk/storage/|^internal/volume/(reclaim/erase|repair/repair|replica/open_files|deletion/(drop|persist)|maintenance/(compare|reconcile))\.go$'
     presets:
       - std-error-handling # Close, Flush, Remove and printing
 

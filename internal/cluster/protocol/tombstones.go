@@ -21,24 +21,24 @@ var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "Persis
 var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
 
 // HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, are a delete quorum of v.
-// A voter that has dropped the volume names no replica, so witnessCount counts the successes at addresses for which HasWitnessAt holds.
-func (v *Volume) HasDeleteQuorum(witnessCount int, replicaIDs []uint32) bool {
-	return witnessCount >= replicaset.Quorum ||
+// A voter that has dropped the volume names no replica, so voterCount counts the successes at addresses for which HasWitnessAt holds.
+func (v *Volume) HasDeleteQuorum(voterCount int, replicaIDs []uint32) bool {
+	return voterCount >= replicaset.Quorum ||
 		v.ReplicaSet().HasDeleteQuorum(func(index int) bool { return slices.Contains(replicaIDs, v.Replicas[index].Id) })
 }
 
 // HasWitnessAt reports whether address has a replica of v, and no target of a move.
 // A server with both answers for the target while the other replica's disk is missing.
-func (v *Volume) HasWitnessAt(address string) (hasWitness bool) {
+func (v *Volume) HasWitnessAt(address string) (hasVoter bool) {
 	for _, member := range v.GetReplicas() {
 		if member.Location.GetAddress() == address {
 			if member.IsLearner() {
 				return false
 			}
-			hasWitness = true
+			hasVoter = true
 		}
 	}
-	return hasWitness
+	return hasVoter
 }
 
 // ListWitnessAddresses returns the distinct addresses for which HasWitnessAt holds.
@@ -60,3 +60,6 @@ func (v *Volume) FindNewestDiskAt(address string) uint64 {
 	}
 	return 0
 }
+
+// IsDropped reports whether the response is about a dropped volume, which has neither replicas nor bitmaps.
+func (x *GetFileStatesResponse) IsDropped() bool { return len(x.Volume.GetReplicas()) == 0 }

@@ -12,13 +12,16 @@ func (s Set[R]) HasDeleteQuorum(hasSynced Predicate) bool {
 	return chainCount >= Quorum && s.CountVoters(hasSynced) > 0
 }
 
+// HasVoterMajority reports whether isCounted holds for Quorum voters.
+func (s Set[R]) HasVoterMajority(isCounted Predicate) bool { return s.CountVoters(isCounted) >= Quorum }
+
 // HasDropQuorum reports whether the replicas that have synced all tombstones permit the drop of the
 // volume, after which every delete is acknowledged. No learner counts: its move may not be recorded.
-func (s Set[R]) HasDropQuorum(hasSynced Predicate) bool { return s.CountVoters(hasSynced) >= Quorum }
+func (s Set[R]) HasDropQuorum(hasSynced Predicate) bool { return s.HasVoterMajority(hasSynced) }
 
 // IsMoveRecorded reports whether the replicas that have synced the addition of a learner permit it to acknowledge
 // deletes. Every confirmation then includes a voter that refuses metadata from before the move.
-func (s Set[R]) IsMoveRecorded(hasSynced Predicate) bool { return s.CountVoters(hasSynced) >= Quorum }
+func (s Set[R]) IsMoveRecorded(hasSynced Predicate) bool { return s.HasVoterMajority(hasSynced) }
 
 // HasConfirmationQuorum reports whether the replicas that have compared themselves with the log include
 // one that has each saved file and acknowledged delete. No replica is excused, whatever became of its disk.
@@ -26,6 +29,9 @@ func (s Set[R]) HasConfirmationQuorum(hasConfirmed Predicate) bool {
 	_, chainCount := s.countChains(hasConfirmed)
 	return chainCount >= Quorum || s.CountVoters(hasConfirmed) == VoterCount
 }
+
+// HasCopyQuorum reports whether copyCount intact copies of a saved file permit the removal of another one.
+func HasCopyQuorum(copyCount int) bool { return copyCount >= Quorum }
 
 // CanCompleteMove reports whether the source of the learner at learnerIndex may be removed. It counts
 // copies, not chains: each intact replica has every live file on a disk of its own, whatever its role.
@@ -40,5 +46,5 @@ func (s Set[R]) CanCompleteMove(learnerIndex int, isIntact Predicate) bool {
 			copyCount++
 		}
 	}
-	return copyCount >= Quorum
+	return HasCopyQuorum(copyCount)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -142,7 +141,7 @@ func (s *Service) waitForWitnesses(ctx context.Context, markerSlot uint64) (coun
 // haveQuorumOfEachVolume reports whether servers include a majority of the voters of every volume.
 func (s *Service) haveQuorumOfEachVolume(servers map[uint32]bool) bool {
 	return !slices.ContainsFunc(s.config.State.ListVolumes(0, math.MaxInt), func(volume *metadata.Volume) bool {
-		return volume.ReplicaSet().CountVoters(func(index int) bool { return servers[volume.Replicas[index].Server] }) < replicaset.Quorum
+		return !volume.ReplicaSet().HasVoterMajority(func(index int) bool { return servers[volume.Replicas[index].Server] })
 	})
 }
 

@@ -25,19 +25,19 @@ func (s *Service) Delete(ctx context.Context, r *replica.Replica, key uint32) (s
 	return size, s.ReplicateTombstone(ctx, r.PackFile(key), r.Volume(), r.ListAddresses())
 }
 
-// ReplicateTombstone follows the commit of a delete of file. It returns nil once two witnesses among
+// ReplicateTombstone follows the commit of a delete of file. It returns nil once two voters among
 // the servers at addresses, which are those of volume, have synced the tombstone. It also does
 // if each server has either synced it or never stored the file, since a rebuild then finds no copy.
 func (s *Service) ReplicateTombstone(ctx context.Context, file uint64, volume *protocol.Volume, addresses []string) error {
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
-	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), replicaset.VoterCount), 0, 0
+	replicaCount, safeCount, voterCount := max(len(addresses), len(volume.GetReplicas()), replicaset.VoterCount), 0, 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	witnessResults, targetResults := make(chan tombstoneResult, len(addresses)), make(chan tombstoneResult, len(addresses))
+	voterResults, learnerResults := make(chan tombstoneResult, len(addresses)), make(chan tombstoneResult, len(addresses))
 	for _, address := range addresses {
-		results := targetResults
+		results := learnerResults
 		if s.isDeleteVoter(volume, address) {
-			results = witnessResults
+			results = voterResults
 		}
 		s.startPersistTombstone(tombstoneTarget{address, volume.FindNewestDiskAt(address)}, pendingTombstone{file, results})
 	}
@@ -53,16 +53,16 @@ func (s *Service) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 			}
 			movedVolumes = nil
 			continue
-		case result = <-witnessResults:
+		case result = <-voterResults:
 			if result.err == nil {
-				witnessCount++
+				voterCount++
 			}
-		case result = <-targetResults:
+		case result = <-learnerResults:
 		case <-ctx.Done():
 			result.err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
 		}
 		pendingCount--
-		if replicaIDs = append(replicaIDs, result.replicaID); volume.HasDeleteQuorum(witnessCount, replicaIDs) {
+		if replicaIDs = append(replicaIDs, result.replicaID); volume.HasDeleteQuorum(voterCount, replicaIDs) {
 			return nil
 		}
 		err := result.err
@@ -72,7 +72,7 @@ func (s *Service) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		if err != nil {
 			failures = append(failures, err)
 		}
-		// The source of a move refuses once the move has ended, which makes the target a witness.
+		// The source of a move refuses once the move has ended, which makes the learner a voter.
 		if rpc.CodeOf(err) == rpc.Misdirected {
 			lookupResult := make(chan *protocol.Volume, 1)
 			movedVolumes = lookupResult
@@ -97,8 +97,8 @@ func (s *Service) findMovedVolume(ctx context.Context, volume *protocol.Volume) 
 	}
 	current := volumes[volume.GetId()]
 	for _, member := range current.GetReplicas() {
-		wasWitness := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.IsVoter() }
-		if member.IsVoter() && !slices.ContainsFunc(volume.GetReplicas(), wasWitness) {
+		wasVoter := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.IsVoter() }
+		if member.IsVoter() && !slices.ContainsFunc(volume.GetReplicas(), wasVoter) {
 			return current
 		}
 	}

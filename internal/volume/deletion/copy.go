@@ -24,7 +24,7 @@ func (s *Service) CopyTombstones(volume *protocol.Volume, keys bitmap.Bitmap) er
 	for index, address := range volume.ListWitnessAddresses() {
 		if err := s.copyTombstonesTo(address, volume.FindNewestDiskAt(address), files); err != nil {
 			failures = append(failures, err)
-		} else if index+1-len(failures) == replicaset.Quorum {
+		} else if volume.HasDeleteQuorum(index+1-len(failures), nil) {
 			return nil
 		}
 	}

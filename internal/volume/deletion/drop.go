@@ -75,8 +75,8 @@ func (s *Service) persistInStore(ctx context.Context, r *replica.Replica, delete
 			return err
 		}
 		keys := slices.Collect(stored.Intersect(deleted).Keys())
-		for _, key := range keys {
-			r.RetainIfOpen(key)
+		if err := r.PrepareTombstones(keys); err != nil {
+			return err
 		}
 		if err := r.Store().Delete(keys); err != nil {
 			return err

@@ -114,8 +114,10 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 			return err
 		}
 		// A rebuild also reads the tombstones of the store.
+		if err := part.PrepareTombstones(part.keys); err != nil {
+			return err
+		}
 		for _, key := range part.keys {
-			part.RetainIfOpen(key)
 			writes.Go(func() error {
 				_, err := async.Await(ctx, func(done func(struct{}, error)) {
 					part.Disk().Tasks().Go(func() { done(struct{}{}, part.Store().PersistDelete(key)) })

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 const (
@@ -160,7 +161,8 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			break
 		}
 	}
-	if err == nil && reportedCount == 0 && !mayLackCommits(t.replica.Volume()) {
+	unscanned := retention.Unscanned{HasAllLiveFiles: err == nil && reportedCount == 0, AreCommitsFinal: !mayLackCommits(t.replica.Volume())}
+	if retention.CanErase(retention.Evidence{Unscanned: &unscanned}) {
 		err = t.replica.Store().ReleaseUnscannedRanges()
 	}
 	return plan.interval, err

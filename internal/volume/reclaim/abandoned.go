@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 // DiscardAbandoned turns into garbage the keys of uncommitted that provably never got 201, and returns the others.
@@ -20,6 +21,7 @@ func (s *Service) DiscardAbandoned(r *replica.Replica, uncommitted bitmap.Bitmap
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, metaclient.RequestTimeout)
 	defer cancel()
+	evidence := retention.Evidence{Uncommitted: uncommitted}
 	for _, member := range members[:replicaset.VoterCount] {
 		request := &protocol.ListAcknowledgedKeysRequest{Volume: r.VolumeID(), Replica: member.Id}
 		response, err := protocol.ListAcknowledgedKeys.Call(ctx, s.config.Peers.Client(member.Location.GetAddress()), request)
@@ -29,9 +31,10 @@ func (s *Service) DiscardAbandoned(r *replica.Replica, uncommitted bitmap.Bitmap
 			}
 			return uncommitted, nil
 		}
+		evidence.Acknowledged = append(evidence.Acknowledged, response.Keys)
 		kept.AddAll(uncommitted.Intersect(response.Keys))
 	}
-	abandoned := slices.Collect(uncommitted.Subtract(kept).Keys())
-	s.abandonedFiles.Add(float64(len(abandoned)))
-	return kept, r.Store().Discard(abandoned)
+	evidence.Keys = slices.Collect(uncommitted.Subtract(kept).Keys())
+	s.abandonedFiles.Add(float64(len(evidence.Keys)))
+	return kept, discardUploads(r.Store(), evidence)
 }

@@ -133,7 +133,7 @@ func (s deletedContentSearch) checkClosedStore(ctx context.Context, store *stora
 		return err
 	}
 	deletedCopies, _, err := store.ListKeys()
-	if isDropped := len(states.Volume.GetReplicas()) == 0; !isDropped {
+	if !states.IsDropped() {
 		deletedCopies = deletedCopies.Intersect(states.Deleted)
 	}
 	if deletedCopies.Count() > 0 || store.GetStats().GarbageBytes > 0 {

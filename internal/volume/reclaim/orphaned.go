@@ -14,6 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 // The feed covers only a disk's open replicas. This file compares the rest of the disk with the metadata. A store
@@ -112,10 +113,12 @@ func (s *Service) checkClosedStore(d *replica.Disk, store *storage.ReplicaStore,
 	if err != nil || stored.Subtract(known).Count() > 0 {
 		return uint64(store.GetStats().SizeBytes), err
 	}
-	if volume == nil || s.manager.MatchesCatalog(d, volume) {
+	isReused := volume != nil && !s.manager.MatchesCatalog(d, volume)
+	if !isReused {
 		return 0, nil
 	}
-	if err := store.Erase(); err != nil {
+	evidence := retention.Evidence{Keys: slices.Collect(stored.Keys()), Deleted: d.Catalog().ListTombstonesExcept(volume.Id, nil)}
+	if err := eraseStore(store, evidence, retention.Store{IsVolumeIDReused: isReused}); err != nil {
 		return 0, err
 	}
 	s.manager.RemoveErasedStore(d, store.ID())

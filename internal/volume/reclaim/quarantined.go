@@ -3,8 +3,10 @@ package reclaim
 import (
 	"context"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 // eraseQuarantinedCopies removes those of deleted files, and offers the others for repairs.
@@ -13,7 +15,8 @@ func (s *Service) eraseQuarantinedCopies(ctx context.Context, d *replica.Disk) e
 	for _, kept := range quarantined {
 		isDeleted, err := s.isDeletedFromOwnVolume(ctx, d, kept.Volume, kept.Key)
 		if err == nil && isDeleted {
-			err = d.Guard().Remove(kept.Path)
+			keys := []uint32{kept.Key}
+			err = removeQuarantinedCopy(d, kept, retention.Evidence{Keys: keys, Deleted: bitmap.New(keys)})
 		} else if err == nil {
 			err = s.offerQuarantinedCopy(ctx, &protocol.DisplacedCopyOffer{Volume: kept.Volume, Key: kept.Key, Digest: kept.KeyedDigest, Address: s.session.Address()})
 		}

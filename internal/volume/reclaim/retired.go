@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 // erasureRetryInterval is how often the files that a disk keeps outside its open replicas are checked for deletes.
@@ -84,8 +85,9 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 		return err
 	}
 	var stored, uncommitted bitmap.Bitmap
+	evidence := retention.Evidence{IsDropped: states.IsDropped(), Deleted: slices.Clone(states.Deleted)}
 	// A volume is dropped only once no replica has such files.
-	if isDropped := len(states.Volume.GetReplicas()) == 0; !isDropped {
+	if !states.IsDropped() {
 		listKeys := store.ListKeys
 		if states.Volume.IsRebuilt() { // No move has shown that other replicas have the files that a read fault hides.
 			listKeys = store.ListAllKeys
@@ -97,12 +99,18 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 		}
 		uncommitted = stored.Subtract(states.Committed).Subtract(states.Deleted)
 		live := stored.Intersect(states.Committed).Subtract(states.Deleted)
-		if unheld, err := s.checkOtherCopies(states.Volume, live); err != nil {
+		evidence.Retirement = retention.Retirement{
+			Committed: states.Committed, IsCheckedByMove: !states.Volume.IsRebuilt(), HasEqualSuccessor: d.HasOnlySavedFiles(store) && !d.MayHaveLastCopy(store),
+		}
+		if unheld, err := s.checkOtherCopies(states.Volume, live, &evidence); err != nil {
 			s.offerUnheldCopies(d, store, states.Volume, unheld)
 			return err
 		}
-		if err := s.compareRetired(d, lastUnmatched, store, states.Volume, live); err != nil {
-			return err
+		if !evidence.Retirement.HasEqualSuccessor {
+			if err := s.compareRetired(d, lastUnmatched, store, states.Volume, live); err != nil {
+				return err
+			}
+			evidence.Retirement.Compared = live
 		}
 	}
 	// The emptied store shows the next recovery that this replica had no further file.
@@ -112,14 +120,18 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 	if err != nil {
 		return err
 	}
-	if uncommitted.Count() == 0 && !isEvidence && !isReportDeferred {
-		return s.eraseStore(d, store, states)
+	if isObsolete := !isEvidence && !isReportDeferred; isObsolete && uncommitted.Count() == 0 {
+		evidence.Keys = slices.Collect(stored.Keys())
+		if err := s.saveTombstones(d, store, states); err != nil {
+			return fmt.Errorf("the replica is kept until its tombstones are durable elsewhere: %w", err)
+		}
+		return eraseStore(store, evidence, retention.Store{IsObsolete: isObsolete, AreTombstonesDurable: true})
 	}
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
 		d.Catalog().SetUncommitted(store.ID().Volume, uncommitted)
 	}
-	if keys := slices.Collect(stored.Subtract(uncommitted).Keys()); len(keys) > 0 {
-		if err := store.DiscardCopies(keys); err != nil {
+	if evidence.Keys = slices.Collect(stored.Subtract(uncommitted).Keys()); len(evidence.Keys) > 0 {
+		if err := discardCopies(store, evidence); err != nil {
 			return err
 		}
 	}
@@ -129,34 +141,38 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 	return store.Compact(s.ctx, nil)
 }
 
-// checkOtherCopies fails unless two replicas of volume hold each key of live. A move has checked that before
-// it retired its source, but a recovery from outdated sources retires replicas that it has never seen.
-// unheld has the keys that no replica holds.
-func (s *Service) checkOtherCopies(volume *protocol.Volume, live bitmap.Bitmap) (unheld bitmap.Bitmap, err error) {
-	if !volume.IsRebuilt() {
+// checkOtherCopies adds the held bits of the replicas of volume to evidence, and fails unless they hold
+// enough copies of each key of live. unheld has the keys that no replica holds.
+func (s *Service) checkOtherCopies(volume *protocol.Volume, live bitmap.Bitmap, evidence *retention.Evidence) (unheld bitmap.Bitmap, err error) {
+	retirement := &evidence.Retirement
+	if retirement.IsCheckedByMove {
 		return nil, nil
 	}
-	var heldOnce bitmap.Bitmap
 	for _, member := range volume.Replicas {
 		states, err := s.session.GetFileStates(s.ctx, volume.Id, member.Id)
 		if err != nil {
 			return nil, err
 		}
-		live = live.Subtract(heldOnce.Intersect(states.Held)).Subtract(states.Deleted)
-		heldOnce.AddAll(states.Held)
+		retirement.Held = append(retirement.Held, states.Held)
+		evidence.Deleted.AddAll(states.Deleted)
 	}
-	if fileCount := live.Count(); fileCount > 0 {
-		return live.Subtract(heldOnce), fmt.Errorf("the replica is kept, because fewer than two others hold %d of its files", fileCount)
+	fileCount := 0
+	for key := range live.Subtract(evidence.Deleted).Keys() {
+		if !retirement.IsReplicated(key) {
+			fileCount++
+		}
+		if retirement.CountHolders(key) == 0 {
+			unheld.Add(key)
+		}
+	}
+	if fileCount > 0 {
+		return unheld, fmt.Errorf("the replica is kept, because fewer than two others hold %d of its files", fileCount)
 	}
 	return nil, nil
 }
 
-// compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
-// It also compares each replica for which MayHaveLastCopy holds.
+// compareRetired keeps the copies of live files that have other content.
 func (s *Service) compareRetired(d *replica.Disk, lastUnmatched unmatchedKeys, store *storage.ReplicaStore, volume *protocol.Volume, live bitmap.Bitmap) error {
-	if d.HasOnlySavedFiles(store) && !d.MayHaveLastCopy(store) {
-		return nil
-	}
 	// While the files that failed the last attempt still fail, no replica reads the whole volume again.
 	if err := s.compareKeys(d, lastUnmatched, store, volume, bitmap.New(lastUnmatched[store.ID()]).Intersect(live)); err != nil {
 		return err

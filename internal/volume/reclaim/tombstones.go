@@ -2,7 +2,6 @@ package reclaim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
@@ -10,20 +9,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
-// eraseStore erases a retired store once its tombstones are durable elsewhere: in the catalog or, on a full disk, at two replicas.
-func (s *Service) eraseStore(d *replica.Disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) error {
+// saveTombstones makes the tombstones of a retired store durable elsewhere: in the catalog or, on a full disk, at two replicas.
+func (s *Service) saveTombstones(d *replica.Disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) error {
 	volumeID, deleted := store.ID().Volume, bitmap.Bitmap(states.Deleted)
 	d.Catalog().AddTombstones(volumeID, slices.Collect(deleted.Subtract(d.Catalog().ListTombstonesExcept(volumeID, nil)).Keys()))
 	err := s.manager.SyncTombstones(d)
 	if err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace {
 		err = s.preserveTombstones(d, store, states)
 	}
-	if err != nil {
-		return fmt.Errorf("the replica is kept until its tombstones are durable elsewhere: %w", err)
-	}
-	return store.Erase()
+	return err
 }
 
 // preserveTombstones follows a sync of the catalog that found no space.
@@ -32,11 +29,11 @@ func (s *Service) preserveTombstones(d *replica.Disk, store *storage.ReplicaStor
 	if err != nil || tombstones.Count() == 0 {
 		return err
 	}
-	if len(states.Volume.GetReplicas()) > 0 {
+	if !states.IsDropped() {
 		return s.deletes.CopyTombstones(states.Volume, tombstones.Intersect(states.Deleted))
 	}
 	// The volume is dropped, and the space of its files lets the catalog record that.
-	if err = store.DiscardCopies(slices.Collect(stored.Keys())); err == nil {
+	if err = discardCopies(store, retention.Evidence{Keys: slices.Collect(stored.Keys()), IsDropped: states.IsDropped()}); err == nil {
 		err = store.Compact(s.ctx, nil)
 	}
 	syncErr := s.manager.SyncTombstones(d)

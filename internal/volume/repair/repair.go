@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copies"
 	"github.com/mosaic-lens/smalti/internal/volume/read"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 const (
@@ -137,36 +138,41 @@ func (r Repairer) repairFile(
 			return err
 		}
 	}
+	replacement := retention.Replacement{HasSavedContent: isWinner}
 	if !isWinner {
-		if err := r.prepareReplacement(ctx, source, throttle); err != nil {
+		var err error
+		if replacement, err = r.prepareReplacement(ctx, source, throttle); err != nil {
 			return err
 		}
+	}
+	if !retention.CanErase(retention.Evidence{Keys: []uint32{key}, Replacement: replacement}) {
+		return retention.ErrRefused
 	}
 	return r.copyFile(ctx, source, storage.Replace, throttle)
 }
 
 // prepareReplacement pins the digest of source and keeps the local copy outside the store, unless
 // that has the same content: an upload or another repair may have stored it since the first comparison.
-func (r Repairer) prepareReplacement(ctx context.Context, source *read.File, throttle storage.Throttle) error {
+func (r Repairer) prepareReplacement(ctx context.Context, source *read.File, throttle storage.Throttle) (replacement retention.Replacement, err error) {
 	saved, err := source.Identify(ctx, throttle)
 	if err != nil {
-		return err
+		return replacement, err
 	}
 	local, localErr := copies.Identify(r.DigestScheme(), r.Store(), source.Key())
 	if localErr == nil && bytes.Equal(local, saved) {
-		return nil
+		return retention.Replacement{HasSavedContent: true}, nil
 	}
 	if err := r.PinDigest(ctx, source.Key(), saved); err != nil {
-		return err
+		return replacement, err
 	}
 	// An unscanned range outlasts the replacement, and a verified copy has the content that replaces it.
 	if errors.Is(localErr, storage.ErrUnscanned) || errors.Is(localErr, storage.ErrUnreadable) && r.WasVerified(source.Key()) {
-		return nil
+		return retention.Replacement{IsPinned: true, IsPreserved: true}, nil
 	}
 	if err := r.service.manager.QuarantineCopy(r.Disk(), r.Store(), r.DigestScheme(), source.Key()); err != nil {
-		return fmt.Errorf("keep the copy that has other content: %w", err)
+		return replacement, fmt.Errorf("keep the copy that has other content: %w", err)
 	}
-	return nil
+	return retention.Replacement{IsPinned: true, IsPreserved: true}, nil
 }
 
 func (r Repairer) copyFile(ctx context.Context, source *read.File, mode storage.Mode, throttle storage.Throttle) error {

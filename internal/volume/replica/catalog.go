@@ -100,7 +100,7 @@ func (m *Manager) runCatalogCompactions(ctx context.Context, d *Disk) {
 func (m *Manager) LoadFileStates(ctx context.Context, d *Disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
 	// A restart of a majority drains the volumes. In a writable one, a history that lacks a delete may have issued its id again.
-	if volume := states.GetVolume(); len(volume.GetReplicas()) == 0 || volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
+	if err != nil || states.IsDropped() || states.Volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
 		return states, err
 	}
 	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/retention"
 )
 
 // A download that began before a delete must finish. So a store gets the tombstone of an open file, and a retired
@@ -75,6 +77,9 @@ func (r *Replica) AddOpenCount(key uint32, delta int) {
 // DeferOpenFiles takes ownership of keys, which are deleted, and returns those whose tombstones the
 // caller may store. The store gets the others when their files are closed.
 func (r *Replica) DeferOpenFiles(keys []uint32) []uint32 {
+	if !r.canStoreTombstones(keys) {
+		return nil // The replica is closed, and has not applied the states that the caller loaded.
+	}
 	return slices.DeleteFunc(keys, func(key uint32) (isOpen bool) {
 		r.updateOpenFile(key, func(file openFile) openFile {
 			isOpen = file.openCount > 0
@@ -85,14 +90,29 @@ func (r *Replica) DeferOpenFiles(keys []uint32) []uint32 {
 	})
 }
 
-// RetainIfOpen precedes a tombstone of key that cannot be deferred.
-func (r *Replica) RetainIfOpen(key uint32) {
-	r.updateOpenFile(key, func(file openFile) openFile {
-		if file.isTombstoneQueued = file.openCount > 0; file.isTombstoneQueued {
-			r.store.RetainFile(key)
-		}
-		return file
-	})
+// startTombstones takes ownership of keys, which are deleted.
+func (r *Replica) startTombstones(keys []uint32) { r.store.StartDelete(r.DeferOpenFiles(keys)) }
+
+// PrepareTombstones precedes tombstones in the store that cannot be deferred. It keeps the open files among keys readable.
+func (r *Replica) PrepareTombstones(keys []uint32) error {
+	if !r.canStoreTombstones(keys) {
+		return fmt.Errorf("store %d tombstones in volume %d: %w", len(keys), r.volumeID, retention.ErrRefused)
+	}
+	for _, key := range keys {
+		r.updateOpenFile(key, func(file openFile) openFile {
+			if file.isTombstoneQueued = file.openCount > 0; file.isTombstoneQueued {
+				r.store.RetainFile(key)
+			}
+			return file
+		})
+	}
+	return nil
+}
+
+func (r *Replica) canStoreTombstones(keys []uint32) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return retention.CanErase(retention.Evidence{Keys: keys, Deleted: r.deleted})
 }
 
 // findOpenReplica returns a replica, which may be closed, that has an open file that matches; or nil.

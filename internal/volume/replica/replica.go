@@ -205,9 +205,7 @@ func (r *Replica) MarkDeleted(keys []uint32) {
 	if len(keys) > 0 {
 		r.disk.catalog.AddTombstones(r.volumeID, keys)
 	}
-	if keys = r.DeferOpenFiles(keys); len(keys) > 0 {
-		r.store.StartDelete(keys)
-	}
+	r.startTombstones(keys)
 }
 
 // pinLocked ignores a digest of the wrong length, which is an absent one.
