@@ -16,14 +16,17 @@ import (
 	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
-const minGatewayMemory = config.Size(4 << 20)
+const (
+	minGatewayMemory        = config.Size(4 << 20)
+	maxDefaultGatewayMemory = config.Size(1 << 30)
+)
 
 type gatewayCommand struct {
 	config.Connection
 	Listen        string        `default:"127.0.0.1:9380" placeholder:"[IP]:PORT" help:"Address to listen on. One beyond loopback needs --public-cert-file. Default: ${default}."`
 	PublicAddress string        `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, returned as publicUrl. Default: the request's Host."`
 	RetryTimeout  time.Duration `default:"10s" help:"How long after its first failure a request is retried."`
-	MemoryLimit   config.Size   `default:"1GiB" help:"Limit on file content in memory. Requests past it get 503."`
+	MemoryLimit   *config.Size  `placeholder:"SIZE" help:"Limit on file content in memory. Requests past it get 503. Default: a third of the machine's or the cgroup's memory, at most 1GiB."`
 	SpoolLimit    config.Size   `default:"16GiB" help:"Limit on the files in $$TMPDIR from which long uploads are sent again if their server fails. 0 keeps none."`
 
 	LendToken      bool   `group:"Security" help:"Use the gateway's token for local requests that have none. Never set it if a proxy or a tunnel can reach the gateway."`
@@ -36,7 +39,7 @@ type gatewayCommand struct {
 }
 
 func (*gatewayCommand) Help() string {
-	return `Run one on each application host, and send all requests to it. It hedges and retries them, so the failure of a node is not an error. SIGTERM shuts it down gracefully. SIGHUP reloads its token and its certificates.
+	return `Run one on each application host, and send all requests to it. It hedges and retries them, so the failure of a node is not an error. SIGTERM shuts it down gracefully. It reloads its token and its certificates when their files change, and at SIGHUP.
 
 Example:
 
@@ -44,6 +47,7 @@ Example:
 }
 
 func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err error) {
+	memoryLimit := *cmp.Or(c.MemoryLimit, new(min(config.GetDefaultMemoryLimit(1), maxDefaultGatewayMemory)))
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	switch {
 	case err != nil:
@@ -52,13 +56,13 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 		return serverConfig, errors.New("--public-cert-file and --public-key-file must be set together")
 	case !address.IP.IsLoopback() && (c.CAFile == "" || c.PublicCertFile == ""):
 		return serverConfig, fmt.Errorf("refusing to listen on %s without --ca-file and --public-cert-file, because other machines can reach it", c.Listen)
-	case c.MemoryLimit < minGatewayMemory:
-		return serverConfig, fmt.Errorf("--memory-limit is %s, expected at least %s", c.MemoryLimit, minGatewayMemory)
+	case memoryLimit < minGatewayMemory:
+		return serverConfig, fmt.Errorf("--memory-limit is %s, expected at least %s", memoryLimit, minGatewayMemory)
 	case c.RetryTimeout <= 0:
 		return serverConfig, fmt.Errorf("--retry-timeout is %s, expected a positive duration", c.RetryTimeout)
 	}
 	serverConfig = gateway.Config{
-		Address: address.String(), LendToken: c.LendToken && !c.RequireToken, MemoryLimit: int64(c.MemoryLimit),
+		Address: address.String(), LendToken: c.LendToken && !c.RequireToken, MemoryLimit: int64(memoryLimit),
 		SharesBatchSignatures: c.SharedBatchSignatures, CacheMaxAge: c.CacheMaxAge,
 		ReadClient: func() (client.Config, error) { return cli.NewClientConfig(&c.Connection) },
 	}
@@ -80,6 +84,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return cli.MarkUsageError(err)
 	}
 	nodeConfig := &node.Config{Listen: serverConfig.Address, PublicCertFile: c.PublicCertFile, PublicKeyFile: c.PublicKeyFile, ProcessConfig: c.ProcessConfig}
+	if c.CAFile != "" {
+		nodeConfig.ServiceCredentialFiles = []string{c.CAFile, c.TokenFile}
+	}
 	return runNode(ctx, nodeConfig, func(environment node.Environment) (node.Service, error) {
 		return gateway.New(serverConfig, environment)
 	})

@@ -65,7 +65,7 @@ func requestFile(t *testing.T, backend Backend, stallTimeout time.Duration, rang
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(listener, admission.OriginCaller) }()
 	t.Cleanup(func() { _ = server.Close() })
 
 	request, err := http.NewRequest(http.MethodGet, "http://"+listener.Addr().String()+"/"+fileid.ID{Volume: 1, BatchCount: 1}.String(), nil)

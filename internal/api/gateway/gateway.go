@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net/http"
@@ -161,7 +162,7 @@ func (s *Server) Reload() error {
 		return err
 	}
 	if config.TLS != nil {
-		if err := s.checkNewToken(config.Token); err != nil {
+		if err := s.checkNewToken(config.Token, config.TLS); err != nil {
 			return fmt.Errorf("--token-file: %w", err)
 		}
 		s.authorities.Store(config.TLS.RootCAs)
@@ -171,8 +172,8 @@ func (s *Server) Reload() error {
 	return nil
 }
 
-// checkNewToken refuses a token that is malformed, or that the metadata nodes refuse. Their silence is no refusal.
-func (s *Server) checkNewToken(token string) error {
+// checkNewToken accepts a token only if a metadata node finds it authentic. The node repeats a reload that fails.
+func (s *Server) checkNewToken(token string, newTLS *tls.Config) error {
 	if token == *s.ownToken.Load() {
 		return nil
 	}
@@ -182,11 +183,14 @@ func (s *Server) checkNewToken(token string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Request)
 	defer cancel()
 	// The client's connections present the previous token, which may be retired.
-	pool := rpc.NewPool(rpc.Dialer{TLS: s.config.Client.TLS, LocalAddress: s.config.Client.LocalAddress})
+	pool := rpc.NewPool(rpc.Dialer{TLS: newTLS, LocalAddress: s.config.Client.LocalAddress})
 	defer pool.Close()
 	request := &protocol.VerifyTokenRequest{Token: token, Scope: uint32(auth.ScopeAssign)}
-	if _, err := protocol.VerifyToken.CallAny(ctx, rpc.NewGroup(pool, s.metadata.ListAddresses()), request); rpc.CodeOf(err) == rpc.Unauthenticated {
-		return err
+	_, err := protocol.VerifyToken.CallAny(ctx, rpc.NewGroup(pool, s.metadata.ListAddresses()), request)
+	if code := rpc.CodeOf(err); code == rpc.PermissionDenied {
+		return nil // The token is authentic, and has a lower scope.
+	} else if code.IsNodeSpecific() {
+		return fmt.Errorf("no metadata node has verified the token: %w", err)
 	}
-	return nil
+	return err
 }

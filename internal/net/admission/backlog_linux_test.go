@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-func TestHealthCheckConnectsDuringAnAcceptLimit(t *testing.T) {
+func TestAcceptLimitDropsTheExcessConnectsOfCallers(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
@@ -33,7 +31,5 @@ func TestHealthCheckConnectsDuringAnAcceptLimit(t *testing.T) {
 		return info.Unacked > minBacklog
 	}, time.Minute, time.Millisecond)
 	require.True(t, isListenQueueFull(listener))
-	knownbug.ExpectFailure(t, "A flood of new connections can keep nodes and health checks from connecting", func(t require.TestingT) {
-		require.NoError(t, openConnection(300*time.Millisecond))
-	})
+	require.Error(t, openConnection(300*time.Millisecond))
 }

@@ -40,6 +40,7 @@ type Conn struct {
 	Socket
 	controller       *Controller
 	isTLS, isReserve bool
+	origin           Origin
 	// counter is the count of the controller that includes the connection, or nil after Close.
 	counter      atomic.Pointer[atomic.Int64]
 	requestState atomic.Int32
@@ -172,8 +173,10 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 
 func (c *Conn) admitFirstData(data []byte) bool {
 	isDisconnected, dataAge := inspectSocket(c.Socket)
-	c.controller.acceptDelay.Store(int64(dataAge))
-	c.controller.accepts.recordAccept(dataAge, isDisconnected)
+	if c.origin == OriginCaller {
+		c.controller.acceptDelay.Store(int64(dataAge))
+		c.controller.accepts.recordAccept(dataAge, isDisconnected)
+	}
 	c.isPeer = bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
 	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.
@@ -219,7 +222,7 @@ func (c *Conn) isDisconnected() bool {
 
 // checkAbandonment is called before the client has its answer. It counts a client that has left a saturated node.
 func (c *Conn) checkAbandonment() {
-	if accepts := c.controller.accepts; accepts.isSaturated.Load() && !c.isPeer && c.isDisconnected() {
+	if accepts := c.controller.accepts; accepts.isSaturated.Load() && c.origin == OriginCaller && !c.isPeer && c.isDisconnected() {
 		accepts.abandonedCount.Add(1)
 	}
 }

@@ -28,6 +28,7 @@ import (
 
 const (
 	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
+	// As many again are left for the origins other than OriginCaller.
 	reserveConnectionCount = 1024
 	// maxDrainingCount further connections may discard the rest of a refused body.
 	maxDrainingCount = 1024
@@ -80,14 +81,14 @@ func NewController(config Config) *Controller {
 
 // Accept returns the connection through which socket must be used, below TLS if isTLS. It closes
 // socket and returns nil if too many are open.
-func (c *Controller) Accept(socket Socket, isTLS bool) *Conn {
-	conn := &Conn{Socket: socket, controller: c, isTLS: isTLS}
+func (c *Controller) Accept(socket Socket, isTLS bool, origin Origin) *Conn {
+	conn := &Conn{Socket: socket, controller: c, isTLS: isTLS, origin: origin}
 	if uploads := c.uploads.Load(); uploads != nil {
 		uploads.advanceWindow()
 	}
 	count := c.connectionCount.Add(1)
 	conn.counter.Store(&c.connectionCount)
-	if count > c.maxConnectionCount+reserveConnectionCount {
+	if excess := count - c.maxConnectionCount; excess > 2*reserveConnectionCount || excess > reserveConnectionCount && origin == OriginCaller {
 		c.refusedConnections.Inc()
 		conn.reset()
 		return nil

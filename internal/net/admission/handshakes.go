@@ -63,11 +63,11 @@ func newHandshakeLimiter(config Config) *handshakeLimiter {
 // or the function to call, once or more, when the client has replied or left.
 //
 // Nothing is authenticated yet, so the priorities only order the handshakes within the one budget.
-// A health check or a scrape is distinguished from a growing pool by having no other handshake in progress.
+// Among callers, a health check or a scrape is distinguished from a growing pool by having no other handshake in progress.
 func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duration) (finish func(hasReplied bool)) {
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
-	if bytes.Contains(hello, []byte(rpc.ALPNProtocol)) {
+	if conn.origin.isMonitoring() || bytes.Contains(hello, []byte(rpc.ALPNProtocol)) {
 		if !l.queue.wait(conn, PriorityCritical) {
 			return nil
 		}

@@ -22,11 +22,12 @@ type testClient struct {
 	helloAge, replyDelay time.Duration
 	// cancels makes it close each connection in place of its reply.
 	cancels bool
+	origin  Origin
 }
 
 func (c *Controller) newHandshake(client testClient) func() bool {
 	return func() bool {
-		finish := c.handshakes.admit(c.Accept(new(net.TCPConn), true), []byte(client.hello), client.helloAge)
+		finish := c.handshakes.admit(c.Accept(new(net.TCPConn), true, client.origin), []byte(client.hello), client.helloAge)
 		if finish != nil {
 			time.AfterFunc(client.replyDelay, func() { finish(!client.cancels) })
 		}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestHealthCheckIsServedInABacklogOfOverdueHandshakes(t *testing.T) {
@@ -18,11 +16,9 @@ func TestHealthCheckIsServedInABacklogOfOverdueHandshakes(t *testing.T) {
 			pool.start(c.newHandshake(testClient{hello: "pool", helloAge: time.Second}))
 		}
 		synctest.Wait()
-		isAdmitted = c.newHandshake(testClient{hello: "probe", helloAge: time.Second})()
+		isAdmitted = c.newHandshake(testClient{hello: "probe", helloAge: time.Second, origin: OriginMonitor})()
 		pool.Wait()
 		require.NotEmpty(t, pool.refused)
 	})
-	knownbug.ExpectFailure(t, "A flood of new connections can keep nodes and health checks from connecting", func(t require.TestingT) {
-		require.True(t, isAdmitted)
-	})
+	require.True(t, isAdmitted)
 }

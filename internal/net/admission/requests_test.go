@@ -24,7 +24,7 @@ func newTestController() *Controller {
 
 // connect returns a connection without a socket, which never looks disconnected.
 func (c *Controller) connect() *Conn {
-	conn := c.Accept(new(net.TCPConn), false)
+	conn := c.Accept(new(net.TCPConn), false, OriginCaller)
 	conn.phase = phaseEstablished
 	return conn
 }
@@ -39,7 +39,7 @@ func (c *Controller) connectSocket(t *testing.T) (conn *Conn, client net.Conn) {
 	socket, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = client.Close(), socket.Close() })
-	return c.Accept(socket, false), client
+	return c.Accept(socket, false, OriginCaller), client
 }
 
 func (c *Controller) beginRequests(t *testing.T, count int) (conns []*Conn) {
@@ -193,5 +193,9 @@ func TestConnectionsBeyondTheLimit(t *testing.T) {
 	for range reserveConnectionCount {
 		require.True(t, c.connect().IsReserve())
 	}
-	require.Nil(t, c.Accept(new(net.TCPConn), false))
+	require.Nil(t, c.Accept(new(net.TCPConn), false, OriginCaller))
+	for range reserveConnectionCount {
+		require.NotNil(t, c.Accept(new(net.TCPConn), false, OriginPeer))
+	}
+	require.Nil(t, c.Accept(new(net.TCPConn), false, OriginPeer))
 }

@@ -31,7 +31,7 @@ func TestAcceptedConnectionUsesWritev(t *testing.T) {
 	accepted, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	socket := &writeCounter{TCPConn: accepted}
-	conn := NewController(Config{MaxConnections: 10, ThreadCount: 1}).Accept(socket, false)
+	conn := NewController(Config{MaxConnections: 10, ThreadCount: 1}).Accept(socket, false, OriginCaller)
 
 	require.NoError(t, tlsbatch.Write(conn, &net.Buffers{[]byte("header "), []byte("body")}))
 	require.NoError(t, conn.Close())

@@ -12,12 +12,7 @@ func NewReloadableTLS(getAuthorities func() *x509.CertPool) *tls.Config {
 		if state.ServerName == "" {
 			return errors.New("the connection has no server name to verify: dial it with rpc.NewTLSClient")
 		}
-		options := x509.VerifyOptions{Roots: getAuthorities(), DNSName: state.ServerName, Intermediates: x509.NewCertPool()}
-		for _, certificate := range state.PeerCertificates[1:] {
-			options.Intermediates.AddCert(certificate)
-		}
-		_, err := state.PeerCertificates[0].Verify(options)
-		return err
+		return verifyChain(state.PeerCertificates, getAuthorities(), state.ServerName, x509.ExtKeyUsageServerAuth)
 	}
 	// RootCAs cannot change while a configuration is in use, so verifyPeer replaces the default verification.
 	return &tls.Config{InsecureSkipVerify: true, VerifyConnection: verifyPeer, MinVersion: tls.VersionTLS13}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -17,6 +18,10 @@ import (
 
 // staleLookupDelay is how long a dial waits for a lookup before it uses the result of the previous one.
 const staleLookupDelay = 50 * time.Millisecond
+
+// PeerHopLimit is the IP TTL of a Dialer's connections, by which a node's kernel gives them their own listen queue.
+// Operating systems default to 64, 128 or 255.
+const PeerHopLimit = 192
 
 var systemResolver = resolver{lookUpHost: net.DefaultResolver.LookupHost}
 
@@ -40,9 +45,16 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
+	dialer := net.Dialer(*d)
+	dialer.Control = func(network, address string, socket syscall.RawConn) error {
+		if markSocket(network, socket); d.Control == nil {
+			return nil
+		}
+		return d.Control(network, address, socket)
+	}
 	ips, err := systemResolver.resolve(ctx, host)
 	for _, ip := range ips {
-		socket, dialErr := (*net.Dialer)(d).DialContext(ctx, network, net.JoinHostPort(ip, port))
+		socket, dialErr := dialer.DialContext(ctx, network, net.JoinHostPort(ip, port))
 		if dialErr == nil {
 			return socket, nil
 		}

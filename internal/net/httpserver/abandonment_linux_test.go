@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/internal/net/admission"
 )
 
 func getBacklog(t *testing.T, listener *net.TCPListener) uint32 {
@@ -30,7 +32,7 @@ func TestSaturatedServerShortensItsBacklogWhileClientsAbandonConnections(t *test
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server := New(newTestConfig(func(http.ResponseWriter, *http.Request) {}))
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(listener, admission.OriginCaller) }()
 	defer server.Close()
 	initialBacklog := getBacklog(t, listener)
 

@@ -59,7 +59,7 @@ type Config struct {
 	StallTimeout time.Duration
 }
 
-// Server serves the connections of one listener.
+// Server serves the connections of its listeners.
 type Server struct {
 	config            Config
 	ctx               context.Context
@@ -70,7 +70,7 @@ type Server struct {
 	writeCheckLimit   float64 // Only checkConnections uses it.
 
 	mutex       sync.Mutex
-	listener    net.Listener
+	listeners   []net.Listener
 	connections map[*connection]struct{} // Without the hijacked ones.
 }
 
@@ -86,18 +86,19 @@ func New(config Config) *Server {
 	}
 }
 
-// Serve accepts TCP connections until Shutdown or Close, and then returns http.ErrServerClosed.
-func (s *Server) Serve(listener net.Listener) error {
+// Serve accepts TCP connections until Shutdown or Close, and then returns http.ErrServerClosed. It is called once for each listener.
+func (s *Server) Serve(listener net.Listener, origin admission.Origin) error {
 	defer listener.Close()
 	s.mutex.Lock()
-	s.listener = listener
+	if s.listeners = append(s.listeners, listener); len(s.listeners) == 1 {
+		go s.watchConnections()
+	}
 	s.mutex.Unlock()
-	go s.watchConnections()
 	var spare spareDescriptor
 	spare.acquire()
 	defer spare.releaseAll()
 	for !s.isClosing.Load() {
-		if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
+		if tcpListener, isTCP := listener.(*net.TCPListener); isTCP && origin == admission.OriginCaller {
 			s.config.Admission.WaitToAccept(tcpListener)
 		}
 		socket, err := listener.Accept()
@@ -107,7 +108,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			_ = socket.Close()
 			spare.acquire()
 		case err == nil:
-			if conn := s.config.Admission.Accept(socket.(admission.Socket), s.config.TLS != nil); conn != nil {
+			if conn := s.config.Admission.Accept(socket.(admission.Socket), s.config.TLS != nil, origin); conn != nil {
 				s.startConnection(conn)
 			}
 		case s.isClosing.Load():
@@ -143,7 +144,7 @@ func (s *Server) removeConnection(c *connection) {
 
 // Shutdown stops accepting connections, and waits until the requests in progress are answered or ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.closeListener()
+	s.closeListeners()
 	graceEnd := time.Now().Add(idleGracePeriod)
 	for {
 		remainingCount := s.closeConnections(func(c *connection) bool {
@@ -162,18 +163,18 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // Close closes the listener and every connection that is not hijacked.
 func (s *Server) Close() error {
-	s.closeListener()
+	s.closeListeners()
 	s.cancel()
 	s.closeConnections(func(*connection) bool { return true })
 	return nil
 }
 
-func (s *Server) closeListener() {
+func (s *Server) closeListeners() {
 	s.isClosing.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.listener != nil {
-		_ = s.listener.Close()
+	for _, listener := range s.listeners {
+		_ = listener.Close()
 	}
 }
 

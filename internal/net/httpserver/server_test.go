@@ -40,7 +40,7 @@ func startServer(t *testing.T, config Config) (*Server, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := New(config)
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(listener, admission.OriginCaller) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return server, listener.Addr().String()
 }

@@ -32,6 +32,8 @@ type Config struct {
 	TokenKeyFile   string `group:"Security" type:"path" placeholder:"FILE" help:"Keys that sign and verify tokens."`
 	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate for browsers, served under the names that --cert-file does not have."`
 	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
+	// ServiceCredentialFiles are the files that Reloader.Reload reads. A change of one causes a reload.
+	ServiceCredentialFiles []string `kong:"-"`
 
 	ProcessConfig
 }
@@ -41,6 +43,8 @@ type ProcessConfig struct {
 	CORSOrigins []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
 
 	MaxConnections  int           `group:"Process" default:"16384" help:"Limit on open incoming connections."`
+	HealthListen    string        `group:"Process" placeholder:"[IP]:PORT" help:"A further address for health checks and metrics, for a load balancer whose requests can fill the queue of --listen."`
+	IdleTimeout     time.Duration `group:"Process" default:"75s" help:"How long an idle HTTP connection stays open. Keep it above the idle timeout of a load balancer."`
 	ShutdownTimeout time.Duration `group:"Process" default:"150s" help:"How long requests in progress may delay a shutdown."`
 	Threads         int           `group:"Process" placeholder:"N" help:"Threads that run Go code. Lower it when nodes share a machine. Default: the number of cores."`
 	GCHeadroom      config.Size   `group:"Process" default:"32MiB" help:"Garbage that may accumulate between collections, in addition to the size of the live heap."`
@@ -83,6 +87,9 @@ func (c *ProcessConfig) NormalizeProcess() error {
 		if c.CORSOrigins[i] != "*" && !strings.Contains(origin, "://") {
 			return fmt.Errorf("--cors-origins: %q has no scheme, expected an origin such as https://example.com", origin)
 		}
+	}
+	if c.IdleTimeout != 0 && c.IdleTimeout < minIdleTimeout {
+		return fmt.Errorf("--idle-timeout is %s, expected at least %s, because peers reuse idle connections", c.IdleTimeout, minIdleTimeout)
 	}
 	if c.MaxConnections < 1 {
 		return fmt.Errorf("--max-connections is %d, expected at least 1", c.MaxConnections)

@@ -39,6 +39,9 @@ func (s *credentials) load(c *Config) error {
 		if err != nil {
 			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
 		}
+		if err := auth.VerifyPublicCertificate(certificate); err != nil && s.hasValidPublicCertificate() {
+			return fmt.Errorf("browsers would refuse %s: %w", c.PublicCertFile, err)
+		}
 		public = append(public, certificate)
 	}
 	// Each TLS record is a system call and a packet, and dynamic sizing makes four of a 4 KiB response.
@@ -61,7 +64,7 @@ func (s *credentials) load(c *Config) error {
 		return fmt.Errorf("read %s and %s: %w", c.CertFile, c.KeyFile, err)
 	}
 	host, _, _ := net.SplitHostPort(c.Address)
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: host}); err != nil {
+	if err := auth.VerifyNodeCertificate(certificate, authorities, host); err != nil {
 		return fmt.Errorf("peers would refuse %s for --address %s and --ca-file %s: %w", c.CertFile, c.Address, c.CAFile, err)
 	}
 	served := append([]tls.Certificate{certificate}, public...)
@@ -81,6 +84,13 @@ func (s *credentials) load(c *Config) error {
 		s.closeIfRevoked(conn.(net.Conn), token.(string))
 	}
 	return nil
+}
+
+// hasValidPublicCertificate needs Config.PublicCertFile. An invalid certificate replaces no valid one,
+// but it keeps no node from starting or from loading the credentials with which it serves its peers.
+func (s *credentials) hasValidPublicCertificate() bool {
+	current := s.serverTLS.Load()
+	return current != nil && auth.VerifyPublicCertificate(current.Certificates[len(current.Certificates)-1]) == nil
 }
 
 // selectServerTLS requests no client certificate under a name that only the public certificate has,

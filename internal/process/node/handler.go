@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -41,6 +42,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch path := r.URL.Path; {
+	case admission.GetOrigin(r.Context()) == admission.OriginHealthPort && !isMonitoringPath(path):
+		httpapi.WriteError(w, rpc.Errorf(rpc.InvalidArgument, "the port of --health-listen serves only health checks, metrics and profiles"))
 	case path == rpc.Path && h.upgrade != nil:
 		h.upgrade.ServeHTTP(w, r)
 	case path == "/healthz":

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -12,27 +11,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/dial"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
-
-func (n *Node) openListener() (net.Listener, error) {
-	if n.Listen != nil {
-		return n.Listen()
-	}
-	return listen(n.Config, n.Config.Listen)
-}
-
-// listen refuses an address beyond loopback unless the node has credentials.
-func listen(c *Config, listenAddress string) (net.Listener, error) {
-	address, err := net.ResolveTCPAddr("tcp", listenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("listen address: %w", err)
-	}
-	if !address.IP.IsLoopback() && !c.hasCredentials() {
-		return nil, fmt.Errorf("refusing to listen on %s without credentials, because other machines can reach it; \"smalti init\" generates them", listenAddress)
-	}
-	config := net.ListenConfig{Control: configureListeningSocket}
-	config.SetMultipathTCP(false) // The sockets of such a listener do not inherit its options.
-	return config.Listen(context.Background(), "tcp", address.String())
-}
 
 // getSourceAddress returns the source of outgoing connections, or nil to let the kernel choose.
 // On loopback the kernel would always choose 127.0.0.1, and a firewall could not tell nodes apart.
@@ -64,6 +42,6 @@ func newHTTPClient(source net.Addr, tlsConfig *tls.Config) *http.Client {
 	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     &http.Transport{DialContext: dialer.DialContext, DialTLSContext: dialTLS, IdleConnTimeout: idleTimeout / 2},
+		Transport:     &http.Transport{DialContext: dialer.DialContext, DialTLSContext: dialTLS, IdleConnTimeout: minIdleTimeout / 2},
 	}
 }

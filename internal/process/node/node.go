@@ -33,18 +33,20 @@ type Node struct {
 	Logger *slog.Logger
 	// NewService is called once, before the node accepts connections.
 	NewService func(Environment) (Service, error)
-	// Reload makes the node read its certificates and token keys again.
+	// Reload makes the node read its certificates and token keys at once, and reopen its access log.
 	Reload <-chan os.Signal
 	// Listen, if not nil, replaces the TCP listener. The node then opens no socket of the kernel.
 	Listen func() (net.Listener, error)
 
 	credentials    credentials
 	shutdownSocket net.Listener
+	monitors       *monitorSet
 	accessLog      *accesslog.Log // nil without Config.AccessLog.
 }
 
 // Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
 func (n *Node) Run(ctx context.Context) error {
+	credentialSum := n.Config.hashCredentials()
 	if err := n.credentials.load(n.Config); err != nil {
 		return err
 	}
@@ -103,32 +105,26 @@ func (n *Node) Run(ctx context.Context) error {
 	} else if n.Config.isMember() {
 		h.upgrade = n.credentials.trackConnections(environment.RPC)
 	}
-	if listener, err = n.openListener(); err != nil {
+	listeners, err := n.openListeners()
+	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	return n.serve(ctx, listener, environment, h)
+	defer listeners.close()
+	n.monitors = &monitorSet{listener: listeners[admission.OriginMonitor], logger: n.Logger}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() { n.watchCredentials(ctx, service, credentialSum) })
+	return n.serve(ctx, listeners, environment, h)
 }
 
-func (n *Node) reopenAccessLog() {
-	if n.accessLog == nil {
-		return
+func (n *Node) serve(ctx context.Context, listeners listenerSet, environment Environment, h *handler) error {
+	var endpoints []endpoint
+	server := httpserver.New(n.newServerConfig(h, environment.Admission))
+	for origin, listener := range listeners {
+		endpoints = append(endpoints, endpoint{server, listener, origin})
 	}
-	if err := n.accessLog.Reopen(); err != nil {
-		n.Logger.Error("reopening the access log failed", "error", err)
-	}
-}
-
-func (n *Node) reloadCredentials(service Service) error {
-	err := n.credentials.load(n.Config)
-	if reloader, isReloader := service.(Reloader); isReloader && err == nil {
-		return reloader.Reload()
-	}
-	return err
-}
-
-func (n *Node) serve(ctx context.Context, listener net.Listener, environment Environment, h *handler) error {
-	endpoints := []endpoint{{httpserver.New(n.newServerConfig(h, environment.Admission)), listener}}
 	if n.Config.SecondaryListen != "" {
 		secondary, err := n.openSecondaryEndpoint(h, environment.Admission)
 		if err != nil {
@@ -142,35 +138,26 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 	go func() { serviceResult <- h.service.Run(serviceCtx) }()
 	for _, endpoint := range endpoints {
 		defer endpoint.server.Close()
-		go func() { serverResult <- endpoint.server.Serve(endpoint.listener) }()
+		go func() { serverResult <- endpoint.server.Serve(endpoint.listener, endpoint.origin) }()
 	}
 	go n.diagnoseStartup(serviceCtx, h.service, environment.Peers)
-	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
+	n.Logger.Info("listening", "address", listeners[admission.OriginCaller].Addr(), "cluster", n.Config.ClusterID,
 		"tls", n.Config.hasCredentials(), "version", version.Get())
 
-	for {
-		select {
-		case <-n.Reload:
-			n.reopenAccessLog()
-			if err := n.reloadCredentials(h.service); err != nil {
-				n.Logger.Error("reload failed; the previous credentials stay in use", "error", err)
-			} else {
-				n.Logger.Info("reloaded the credentials")
-			}
-		case err := <-serviceResult:
+	select {
+	case err := <-serviceResult:
+		return err
+	case err := <-serverResult:
+		stopService()
+		serviceErr := <-serviceResult
+		return errors.Join(fmt.Errorf("accept connections: %w", err), serviceErr)
+	case <-ctx.Done():
+		n.drain(h, endpoints)
+		stopService()
+		if err := <-serviceResult; !errors.Is(err, context.Canceled) {
 			return err
-		case err := <-serverResult:
-			stopService()
-			serviceErr := <-serviceResult
-			return errors.Join(fmt.Errorf("accept connections: %w", err), serviceErr)
-		case <-ctx.Done():
-			n.drain(h, endpoints)
-			stopService()
-			if err := <-serviceResult; !errors.Is(err, context.Canceled) {
-				return err
-			}
-			return nil
 		}
+		return nil
 	}
 }
 
@@ -186,6 +173,9 @@ func (n *Node) drain(h *handler, endpoints []endpoint) {
 	h.service.Drain(ctx)
 	var shutdowns sync.WaitGroup
 	for _, endpoint := range endpoints {
+		if endpoint.origin != admission.OriginCaller {
+			continue // Its server also has an endpoint for callers.
+		}
 		shutdowns.Go(func() {
 			if err := endpoint.server.Shutdown(ctx); err != nil {
 				n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)

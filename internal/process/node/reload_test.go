@@ -57,3 +57,18 @@ func TestNodeExportsTheExpiryOfItsCredentials(t *testing.T) {
 	require.EqualValues(t, tokenExpiry.Unix(), gauges["smalti_token_expiry_timestamp_seconds"])
 	require.InDelta(t, time.Now().Add(2*365*24*time.Hour).Unix(), gauges["smalti_certificate_expiry_timestamp_seconds"], 3600)
 }
+
+func TestReplacedCredentialsLoadWithoutASignal(t *testing.T) {
+	t.Parallel()
+	config, _ := newSecureConfig(t)
+	renewed, _ := newSecureConfig(t)
+	n := startNode(t, config)
+	for source, target := range map[string]string{renewed.CAFile: config.CAFile, renewed.CertFile: config.CertFile, renewed.KeyFile: config.KeyFile} {
+		require.NoError(t, os.Rename(source, target))
+	}
+	n.client.Transport.(*http.Transport).TLSClientConfig = newClientTLS(t, config)
+	require.Eventually(t, func() bool {
+		response, err := n.client.Get(n.url + "/healthz")
+		return err == nil && response.Body.Close() == nil
+	}, waitTimeout, 100*time.Millisecond)
+}

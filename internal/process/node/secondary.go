@@ -25,10 +25,11 @@ type SecondaryAPI interface {
 type endpoint struct {
 	server   *httpserver.Server
 	listener net.Listener
+	origin   admission.Origin
 }
 
 func (n *Node) openSecondaryEndpoint(h *handler, controller *admission.Controller) (endpoint, error) {
-	listener, err := listen(n.Config, n.Config.SecondaryListen)
+	listener, err := n.Config.listen("--s3-listen", n.Config.SecondaryListen)
 	if err != nil {
 		return endpoint{}, err
 	}
@@ -43,5 +44,5 @@ func (n *Node) openSecondaryEndpoint(h *handler, controller *admission.Controlle
 	}), controller)
 	config.Prioritize = func(*http.Request) admission.Priority { return admission.PriorityDefault }
 	config.WriteRefusal, config.IgnoresUnknownExpectations = api.WriteRefusal, true
-	return endpoint{httpserver.New(config), listener}, nil
+	return endpoint{httpserver.New(config), listener, admission.OriginCaller}, nil
 }

@@ -15,14 +15,15 @@ import (
 const (
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 10 * time.Second
-	idleTimeout    = 30 * time.Second
+	// minIdleTimeout exceeds the time for which peers and Go clients keep an idle connection.
+	minIdleTimeout = 30 * time.Second
 )
 
 func (n *Node) newServerConfig(handler http.Handler, controller *admission.Controller) httpserver.Config {
 	config := httpserver.Config{
 		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
 		Admission: controller, Prioritize: n.prioritizeRequest, MaxHeaderBytes: maxHeaderBytes,
-		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
+		HeaderTimeout: headerTimeout, IdleTimeout: max(n.Config.IdleTimeout, minIdleTimeout), StallTimeout: httpapi.StallTimeout,
 	}
 	if n.credentials.serverTLS.Load() != nil {
 		config.TLS = &tls.Config{GetConfigForClient: n.credentials.selectServerTLS}
@@ -30,10 +31,17 @@ func (n *Node) newServerConfig(handler http.Handler, controller *admission.Contr
 	return config
 }
 
+func isMonitoringPath(cleanPath string) bool {
+	return cleanPath == "/healthz" || cleanPath == "/readyz" || cleanPath == "/metrics" || cleanPath == "/cluster/healthz" || isProfilePath(cleanPath)
+}
+
 func (n *Node) prioritizeRequest(r *http.Request) admission.Priority {
 	httpapi.CleanPath(r.URL)
+	if isCheck := isMonitoringPath(r.URL.Path); isCheck || admission.GetOrigin(r.Context()) == admission.OriginMonitor {
+		n.monitors.recordRequest(r.RemoteAddr, isCheck)
+	}
 	switch path := r.URL.Path; {
-	case path == rpc.Path, path == "/healthz", path == "/readyz", path == "/metrics", path == "/cluster/healthz", isProfilePath(path):
+	case path == rpc.Path, isMonitoringPath(path):
 		return admission.PriorityCritical
 	case !n.Config.isMember() && r.ContentLength != 0 && path != "/submit" && !strings.HasPrefix(path, "/dir/"):
 		// A gateway serves both steps of an upload, and refuses the first, which is the cheaper.
