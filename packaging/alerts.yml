@@ -123,3 +123,27 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: Compaction is paused or does not keep up, runbook: Disks are full}
+
+  # None of these fires in a cluster without the scrape job smalti-index.
+  - name: smalti-index
+    rules:
+      - alert: SmaltiIndexUnavailable
+        expr: count(up{job="smalti-index"}) unless count(smalti_index_serving == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No index node reaches a majority, so S3 and tus requests fail", runbook: Name index}
+      - alert: SmaltiIndexNodeDown
+        expr: up{job="smalti-index"} == 0 or smalti_index_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not serve", runbook: Name index}
+      # Beyond garbage-delay, a restore would bring back names whose files are deleted.
+      - alert: SmaltiIndexArchiveFailing
+        expr: smalti_index_archive_lag_seconds > 180
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot archive the index: smalti status says why"}
+      - alert: SmaltiIndexGarbageWaiting
+        expr: smalti_index_garbage_lag_seconds > 3600 and smalti_index_serving == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The files of deleted objects are not being deleted: see the log of {{ $labels.instance }}"}

@@ -123,7 +123,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
 		indexrpc.RegisterNodeList(environment.RPC, c.Flags.IndexAddresses.Index)
 		server, err := metaserver.New(serverConfig, environment)
-		return gateway.WrapMetadataSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment), server.CheckMajority, c.Flags.Metadata, environment), err
+		return gateway.WrapMetadataSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment, c.Flags.IndexAddresses.Index...), server.CheckMajority, c.Flags.Metadata, environment), err
 	})
 }
 

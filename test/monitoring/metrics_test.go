@@ -35,10 +35,10 @@ func fetchText(t *testing.T, url string) string {
 
 func TestAlertsAndDashboardUseMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3, HasIndex: true})
 	gatewayURL := startGateway(t, c)
 	var exported string
-	for _, url := range []string{c.VolumeServers[0].URL(""), gatewayURL, c.MetadataNodes[0].URL("")} {
+	for _, url := range []string{c.VolumeServers[0].URL(""), gatewayURL, c.MetadataNodes[0].URL(""), c.IndexNodes[0].URL("")} {
 		fetchText(t, url+"/1,invalid") // A counter of failures has no series before the first.
 		exported += fetchText(t, url+"/metrics")
 	}

@@ -122,6 +122,13 @@ func printOverview(overview *statuspage.Overview) error {
 			t.addRow(node.Index, node.Address, describeNode(node), report.AppliedIndex, humanize.IBytes(uint64(report.WALBytes)), report.Version)
 		}
 	}
+	if len(overview.Index) > 0 {
+		t.addRow()
+		t.addRow("LANE", "INDEX NODE", "STATE", "APPLIED", "VERSION")
+	}
+	for lane, node := range overview.Index {
+		t.addRow(lane, node.Address, node.State, node.AppliedSequence, cmp.Or(node.Version, "-"))
+	}
 	t.addRow()
 	t.addRow("ID", "VOLUME SERVER", "STATE", "RACK", "DISKS", "REPLICAS", "FREE", "CAPACITY")
 	slices.SortStableFunc(storage.Servers, func(a, b *protocol.ServerStatus) int { return cmp.Compare(a.Rack, b.Rack) })

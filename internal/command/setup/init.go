@@ -45,6 +45,7 @@ type InitCommand struct {
 	Directory
 	Metadata []string `required:"" placeholder:"HOST[:PORT]" help:"The metadata nodes. Five tolerate the loss of two."`
 	Volume   []string `required:"" placeholder:"HOST[:PORT][@RACK]" help:"The volume servers."`
+	Index    []string `placeholder:"HOST[:PORT]" help:"The nodes of the name index, which S3 and tus need. Usually the hosts of --metadata."`
 	DataRoot string   `default:"/var/lib/smalti" placeholder:"DIR" help:"Parent of the data directories on the hosts. Default: ${default}."`
 }
 
@@ -59,17 +60,19 @@ Example:
 
 // configFile has the keys that init writes. They are flags of the commands that read the file.
 type configFile struct {
-	ClusterID    string   `toml:"cluster-id,omitempty"`
-	Address      string   `toml:"address,omitempty"`
-	Listen       string   `toml:"listen,omitempty"`
-	Rack         string   `toml:"rack,omitempty"`
-	Metadata     []string `toml:"metadata"`
-	DataDir      string   `toml:"data-dir,omitempty"`
-	CAFile       string   `toml:"ca-file"`
-	CertFile     string   `toml:"cert-file,omitempty"`
-	KeyFile      string   `toml:"key-file,omitempty"`
-	TokenKeyFile string   `toml:"token-key-file,omitempty"`
-	TokenFile    string   `toml:"token-file,omitempty"`
+	ClusterID     string   `toml:"cluster-id,omitempty"`
+	Address       string   `toml:"address,omitempty"`
+	Listen        string   `toml:"listen,omitempty"`
+	Rack          string   `toml:"rack,omitempty"`
+	Metadata      []string `toml:"metadata"`
+	Index         []string `toml:"index,omitempty"`
+	DataDir       string   `toml:"data-dir,omitempty"`
+	CAFile        string   `toml:"ca-file"`
+	CertFile      string   `toml:"cert-file,omitempty"`
+	KeyFile       string   `toml:"key-file,omitempty"`
+	TokenKeyFile  string   `toml:"token-key-file,omitempty"`
+	SecretKeyFile string   `toml:"secret-key-file,omitempty"`
+	TokenFile     string   `toml:"token-file,omitempty"`
 }
 
 type plannedNode struct {
@@ -104,6 +107,15 @@ func (c *InitCommand) Run() error {
 			ClusterID: clusterID, Address: node.address, Rack: node.rack, Metadata: metadata,
 			DataDir: filepath.Join(c.DataRoot, name),
 			CAFile:  caFile, CertFile: certFile, KeyFile: keyFile, TokenKeyFile: tokenKeyFile,
+		}
+		if node.role != "volume" {
+			file.Index = c.Index
+		}
+		if node.role == "index" {
+			file.SecretKeyFile = secretKeyFile
+			if err := c.writeSecretKey(host); err != nil {
+				return err
+			}
 		}
 		if net.ParseIP(host) == nil {
 			// Many systems resolve their own name to a loopback address.
@@ -159,6 +171,15 @@ func (c *InitCommand) parseNodes() (metadata []string, nodes []plannedNode, err 
 			return nil, nil, fmt.Errorf("address %s is in both --metadata and --volume", address)
 		}
 		nodes = append(nodes, plannedNode{role: "volume", address: address, rack: strings.TrimSpace(racks[i])})
+	}
+	if c.Index, err = config.ParseAddresses(c.Index, config.DefaultIndexPort); err != nil {
+		return nil, nil, fmt.Errorf("--index: %w", err)
+	}
+	for _, address := range c.Index {
+		if slices.ContainsFunc(nodes, func(node plannedNode) bool { return node.address == address }) {
+			return nil, nil, fmt.Errorf("address %s of --index is also in --metadata or --volume", address)
+		}
+		nodes = append(nodes, plannedNode{role: "index", address: address})
 	}
 	return metadata, nodes, nil
 }

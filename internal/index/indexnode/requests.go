@@ -42,9 +42,7 @@ func (n *Node) newServer() *rpc.Server {
 	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))
 	indexrpc.ReadJournal.Handle(server, bindReplica(n, (*replica).readJournal))
 	indexrpc.ReadCheckpoint.Handle(server, bindReplica(n, (*replica).readCheckpoint))
-	indexrpc.GetStatus.Handle(server, func(context.Context, *indexrpc.StatusRequest) (*indexrpc.NodeStatus, error) {
-		return n.GetStatus(), nil
-	})
+	indexrpc.GetStatus.Handle(server, n.serveStatus)
 	return server
 }
 

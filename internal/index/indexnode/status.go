@@ -49,11 +49,27 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 	return status
 }
 
+func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest) (*indexrpc.NodeStatus, error) {
+	status := n.GetStatus()
+	if request.ReadinessTimeoutMs > 0 {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(request.ReadinessTimeoutMs)*time.Millisecond)
+		defer cancel()
+		if err := n.CheckReady(ctx); err != nil {
+			status.NotReady = err.Error()
+		}
+	}
+	return status, nil
+}
+
 // CheckReady returns nil if the node votes, reaches a majority and has caught up with it.
 func (n *Node) CheckReady(ctx context.Context) error {
 	r := n.replica.Load()
 	if r == nil {
 		return errNotRunning
+	}
+	if r.log.IsHalted() { // The log's own text describes the recovery of the metadata.
+		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer or the archive has commands that its log lacks; "+
+			"start it on an empty directory or, if no majority is ready, restore the index (docs/name-index.md)")
 	}
 	if status := r.log.Status(); status.Problem != "" || !status.Voting {
 		return rpc.Errorf(rpc.Unavailable, "%s", cmp.Or(status.Problem, `the node does not vote yet: it recovers from a majority of its peers, or lacks "smalti bootstrap" in a new index`))

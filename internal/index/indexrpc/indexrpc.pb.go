@@ -87,9 +87,11 @@ func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the node checks its readiness for up to this long.
+	ReadinessTimeoutMs int64 `protobuf:"varint,1,opt,name=readiness_timeout_ms,json=readinessTimeoutMs,proto3" json:"readiness_timeout_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -122,6 +124,13 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *StatusRequest) GetReadinessTimeoutMs() int64 {
+	if x != nil {
+		return x.ReadinessTimeoutMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -129,6 +138,8 @@ type NodeStatus struct {
 	Phase     NodeStatus_Phase       `protobuf:"varint,3,opt,name=phase,proto3,enum=smalti.indexrpc.NodeStatus_Phase" json:"phase,omitempty"`
 	// Why the log has halted or cannot use its disk.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Why the requested readiness check failed.
+	NotReady string `protobuf:"bytes,17,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
 	// The last command in the store.
 	AppliedSequence      uint64 `protobuf:"varint,5,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
 	FirstJournalSequence uint64 `protobuf:"varint,6,opt,name=first_journal_sequence,json=firstJournalSequence,proto3" json:"first_journal_sequence,omitempty"`
@@ -146,8 +157,11 @@ type NodeStatus struct {
 	// All nodes must have the same.
 	SecretKeyFingerprint uint64 `protobuf:"fixed64,13,opt,name=secret_key_fingerprint,json=secretKeyFingerprint,proto3" json:"secret_key_fingerprint,omitempty"`
 	Version              string `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Why archiving fails on this node, and for how long it has.
+	ArchiveProblem string `protobuf:"bytes,15,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
+	ArchiveLagMs   int64  `protobuf:"varint,16,opt,name=archive_lag_ms,json=archiveLagMs,proto3" json:"archive_lag_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -204,6 +218,13 @@ func (x *NodeStatus) GetPhase() NodeStatus_Phase {
 func (x *NodeStatus) GetProblem() string {
 	if x != nil {
 		return x.Problem
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetNotReady() string {
+	if x != nil {
+		return x.NotReady
 	}
 	return ""
 }
@@ -276,6 +297,20 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetArchiveProblem() string {
+	if x != nil {
+		return x.ArchiveProblem
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetArchiveLagMs() int64 {
+	if x != nil {
+		return x.ArchiveLagMs
+	}
+	return 0
 }
 
 type DigestSample struct {
@@ -653,8 +688,9 @@ var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
-	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"\x0f\n" +
-	"\rStatusRequest\"\xca\x05\n" +
+	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
+	"\rStatusRequest\x120\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xb6\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -662,7 +698,8 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"node_index\x18\x02 \x01(\rR\tnodeIndex\x127\n" +
 	"\x05phase\x18\x03 \x01(\x0e2!.smalti.indexrpc.NodeStatus.PhaseR\x05phase\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\x12)\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x1b\n" +
+	"\tnot_ready\x18\x11 \x01(\tR\bnotReady\x12)\n" +
 	"\x10applied_sequence\x18\x05 \x01(\x04R\x0fappliedSequence\x124\n" +
 	"\x16first_journal_sequence\x18\x06 \x01(\x04R\x14firstJournalSequence\x122\n" +
 	"\x15fetched_command_count\x18\a \x01(\x04R\x13fetchedCommandCount\x126\n" +
@@ -673,7 +710,9 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x12deleted_file_count\x18\v \x01(\x04R\x10deletedFileCount\x12$\n" +
 	"\x0egarbage_lag_ms\x18\f \x01(\x03R\fgarbageLagMs\x124\n" +
 	"\x16secret_key_fingerprint\x18\r \x01(\x06R\x14secretKeyFingerprint\x12\x18\n" +
-	"\aversion\x18\x0e \x01(\tR\aversion\"W\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\x12'\n" +
+	"\x0farchive_problem\x18\x0f \x01(\tR\x0earchiveProblem\x12$\n" +
+	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

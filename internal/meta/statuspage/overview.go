@@ -25,6 +25,8 @@ type Overview struct {
 	Problems []string       `json:"problems"`
 	Metadata []MetadataNode `json:"metadata"`
 	Storage  Storage        `json:"storage"`
+	// Index is empty in a cluster without a name index.
+	Index []IndexNode `json:"index"`
 	// RefusedServers has, by address, why running volume servers serve nothing, and what to do.
 	RefusedServers map[string]string `json:"refusedServers"`
 	// ServerStates has an entry for each server id in Storage.

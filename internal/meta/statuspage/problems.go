@@ -75,6 +75,7 @@ func (o *Overview) findProblems() []string {
 	if o.IsCurrent {
 		problems.addStorageProblems(o.Storage.ClusterStatus)
 	}
+	problems.addIndexProblems(o.Index)
 	return problems
 }
 

@@ -51,13 +51,14 @@ type MetadataService interface {
 
 type service struct {
 	MetadataService
-	clusterID   string
-	environment node.Environment
+	clusterID      string
+	environment    node.Environment
+	indexAddresses []string
 }
 
 // Wrap returns metadata with the page at "/".
-func Wrap(metadata MetadataService, clusterID string, environment node.Environment) node.Service {
-	return &service{MetadataService: metadata, clusterID: clusterID, environment: environment}
+func Wrap(metadata MetadataService, clusterID string, environment node.Environment, indexAddresses ...string) node.Service {
+	return &service{MetadataService: metadata, clusterID: clusterID, environment: environment, indexAddresses: indexAddresses}
 }
 
 func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -105,6 +106,10 @@ func (s *service) buildOverview(r *http.Request) Overview {
 				entry.HasExpiredCertificate = invalid.Reason == x509.Expired
 			}
 		})
+	}
+	overview.Index = make([]IndexNode, len(s.indexAddresses))
+	for i, address := range s.indexAddresses {
+		group.Go(func() { overview.Index[i] = s.fetchIndexNode(ctx, address) })
 	}
 	wasReachabilityKnown := s.WaitForReachability(r.Context())
 	probeCtx, cancelProbe := context.WithTimeout(r.Context(), probeTimeout)

@@ -140,3 +140,15 @@ tests:
           - {labels: '{alertname="SmaltiMetadataDiskHangs"}', value: 1}
           - {labels: '{alertname="SmaltiOverloaded"}', value: 1}
           - {labels: '{alertname="SmaltiCorruptionFound"}', value: 1}
+
+  - name: the index cannot archive, and then loses its majority
+    interval: 1m
+    input_series:
+      - {series: 'smalti_log_has_quorum{instance="m1"}', values: 1+0x20}
+      - {series: 'up{job="smalti-index",instance="i1"}', values: 1+0x20}
+      - {series: 'smalti_index_serving{job="smalti-index",instance="i1"}', values: 1+0x10 0+0x10}
+      - {series: 'smalti_index_archive_lag_seconds{instance="i1"}', values: 0+0x4 60+60x5 0+0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m}
+      - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="SmaltiIndexArchiveFailing"}', value: 1}]}
+      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="SmaltiIndexUnavailable"}', value: 1}]}

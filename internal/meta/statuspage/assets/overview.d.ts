@@ -3,10 +3,11 @@
 interface Overview {
   clusterId: string; address: string; isCurrent: boolean;
   uploads: Verdict; reads: Verdict; data: Verdict; problems: string[];
-  metadata: MetadataNode[]; storage: ClusterStatus; serverStates: Record<string, Verdict>;
+  metadata: MetadataNode[]; index: IndexNode[]; storage: ClusterStatus; serverStates: Record<string, Verdict>;
 }
 interface Verdict { level: "ok" | "warning" | "failing" | "unknown"; summary: string }
 interface MetadataNode { index: number; address: string; revoked: boolean; chosenIndex: number; report: NodeReport | null }
+interface IndexNode { address: string; state: string; cause: string; appliedSequence: number; version: string }
 interface NodeReport {
   version: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;
   counters: Record<string, number>; commitLatency: Bucket[]; commitCount: number;

@@ -35,6 +35,14 @@ function renderTotals({ storage, isCurrent }) {
   updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent || value === "?" ? detail : "last known")));
 }
 
+/** @type {(nodes: IndexNode[]) => void} */
+function renderIndex(nodes) {
+  getElement("index-section").hidden = nodes.length === 0;
+  fillTable("index", ["Node", "State", "Applied up to", "Version"], nodes.map((node) => [
+    node.address, createElement("b", node.cause ? "failing" : "ok", node.state), node.version ? formatCount(node.appliedSequence) : "–", node.version || "–",
+  ]));
+}
+
 /** @type {(storage: ClusterStatus) => void} */
 function renderJobs(storage) {
   updateText("moves-title", `Repairs and moves: ${storage.moveCount}${storage.rebalancing ? ", rebalancing" : ""}${storage.repairPaused ? ", paused" : ""}`);
@@ -53,6 +61,7 @@ function renderOverview(overview) {
   renderHealth(overview);
   renderTotals(overview);
   renderLanes(overview.metadata);
+  renderIndex(overview.index);
   renderServers(overview);
   renderJobs(overview.storage);
   getElement("login").hidden = true;

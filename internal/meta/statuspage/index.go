@@ -1,0 +1,65 @@
+package statuspage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+)
+
+const (
+	maxArchiveLag = time.Minute
+	maxGarbageLag = time.Hour
+)
+
+// IndexNode is a node of the name index.
+type IndexNode struct {
+	Address string `json:"address"`
+	// State is "ready", "not ready" or "unreachable". Cause explains the last two.
+	State           string `json:"state"`
+	Cause           string `json:"cause"`
+	AppliedSequence uint64 `json:"appliedSequence"`
+	Version         string `json:"version"`
+
+	// status is nil if the node did not answer.
+	status *indexrpc.NodeStatus
+}
+
+func (s *service) fetchIndexNode(ctx context.Context, address string) IndexNode {
+	status, err := indexrpc.GetStatus.Call(ctx, s.environment.Peers.Client(address), &indexrpc.StatusRequest{ReadinessTimeoutMs: readinessTimeout.Milliseconds()})
+	if err != nil {
+		return IndexNode{Address: address, State: "unreachable", Cause: err.Error()}
+	}
+	node := IndexNode{Address: address, State: "ready", Cause: status.NotReady, AppliedSequence: status.AppliedSequence, Version: status.Version, status: status}
+	if node.Cause != "" {
+		node.State = "not ready"
+	}
+	return node
+}
+
+func (p *problemList) addIndexProblems(nodes []IndexNode) {
+	var (
+		readyCount   int
+		garbageLag   time.Duration
+		fingerprints []uint64
+	)
+	for _, node := range nodes {
+		if node.Cause == "" {
+			readyCount++
+			garbageLag = max(garbageLag, time.Duration(node.status.GarbageLagMs)*time.Millisecond)
+			fingerprints = slices.Compact(append(fingerprints, node.status.SecretKeyFingerprint))
+		}
+	}
+	p.add(len(nodes) > 0 && readyCount == 0, "No index node is ready, so S3 and tus requests fail (see docs/name-index.md)")
+	addEach(p, "Index nodes that do not answer", nodes, func(node IndexNode) (string, bool) { return node.Address, node.status == nil })
+	addEach(p, "Index nodes that are not ready", nodes, func(node IndexNode) (string, bool) {
+		return node.Address + " (" + node.Cause + ")", node.status.GetNotReady() != ""
+	})
+	addEach(p, "Index nodes that cannot archive", nodes, func(node IndexNode) (string, bool) {
+		return node.Address + " (" + node.status.GetArchiveProblem() + ")", node.status.GetArchiveLagMs() > maxArchiveLag.Milliseconds()
+	})
+	p.add(len(fingerprints) > 1, "The index nodes have different secret key files, so access keys fail at some of them")
+	p.add(garbageLag > maxGarbageLag, fmt.Sprintf("The files of deleted objects have waited %s for their deletion; the logs of the index nodes say why", garbageLag.Round(time.Minute)))
+}
