@@ -97,6 +97,10 @@ linters:
             - github.com/mosaic-lens/smalti/internal/process
             - github.com/mosaic-lens/smalti/internal/api
             - github.com/mosaic-lens/smalti/internal/disk/readcache
+            - github.com/mosaic-lens/smalti/internal/index/content
+            - github.com/mosaic-lens/smalti/internal/index/indexclient
+            - github.com/mosaic-lens/smalti/internal/index/names
+            - github.com/mosaic-lens/smalti/internal/index/schema
             - github.com/mosaic-lens/smalti/client
         meta:
           list-mode: lax

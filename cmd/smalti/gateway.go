@@ -33,6 +33,8 @@ type gatewayCommand struct {
 	RequireToken   bool   `group:"Security" help:"Override --lend-token. A safeguard for a gateway behind a proxy."`
 	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate to serve HTTPS with."`
 	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
+
+	S3 s3Flags `embed:"" prefix:"s3-" group:"S3"`
 	config.AssignFlags
 	config.ReadFlags
 	node.ProcessConfig
@@ -80,14 +82,15 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	serverConfig, err := c.newServerConfig()
-	if err := cmp.Or(err, c.NormalizeProcess(), c.CheckCacheMaxAge()); err != nil {
+	if err := cmp.Or(err, c.NormalizeProcess(), c.CheckCacheMaxAge(), c.S3.normalizeFlags(serverConfig.Client, c.PublicCertFile != "")); err != nil {
 		return cli.MarkUsageError(err)
 	}
 	nodeConfig := &node.Config{Listen: serverConfig.Address, PublicCertFile: c.PublicCertFile, PublicKeyFile: c.PublicKeyFile, ProcessConfig: c.ProcessConfig}
+	nodeConfig.SecondaryListen = c.S3.Listen
 	if c.CAFile != "" {
 		nodeConfig.ServiceCredentialFiles = []string{c.CAFile, c.TokenFile}
 	}
 	return runNode(ctx, nodeConfig, func(environment node.Environment) (node.Service, error) {
-		return gateway.New(serverConfig, environment)
+		return c.S3.newService(serverConfig, environment)
 	})
 }

@@ -63,6 +63,8 @@ type Cluster struct {
 	Directory     string
 	MetadataNodes []*Node
 	VolumeServers []*Node
+	// Gateways is set only by Start.
+	Gateways []*Node
 	// IndexNodes and the S3 credentials are set with Options.HasIndex.
 	IndexNodes               []*Node
 	S3AccessKey, S3SecretKey string
@@ -86,7 +88,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	arguments := []string{
 		cmp.Or(options.Binary, BuildBinary(t)), "dev",
 		"--dir", options.Directory,
-		"--base-port", strconv.Itoa(ReservePorts(t, 100+2*volumeServerCount)),
+		"--base-port", strconv.Itoa(reserveClusterPorts(t, 100+2*volumeServerCount, options.HasIndex)),
 		"--metadata-nodes", strconv.Itoa(cmp.Or(options.MetadataNodeCount, 5)),
 		"--volume-servers", strconv.Itoa(volumeServerCount),
 		"--volume-size", cmp.Or(options.VolumeSize, "8MiB"),
@@ -119,19 +121,21 @@ func (c *Cluster) loadManifest() {
 		return err == nil
 	})
 	var manifest struct {
-		Nodes       []*Node
-		S3AccessKey string `json:"s3_access_key"`
-		S3SecretKey string `json:"s3_secret_key"`
+		Nodes, Gateways []*Node
+		S3AccessKey     string `json:"s3_access_key"`
+		S3SecretKey     string `json:"s3_secret_key"`
 	}
 	require.NoError(c.t, json.Unmarshal(content, &manifest))
 	c.S3AccessKey, c.S3SecretKey = manifest.S3AccessKey, manifest.S3SecretKey
-	for _, node := range manifest.Nodes {
+	for _, node := range slices.Concat(manifest.Nodes, manifest.Gateways) {
 		process, err := os.FindProcess(node.PID)
 		require.NoError(c.t, err)
 		node.cluster, node.process = c, process
 		switch node.Role {
 		case RoleMetadata:
 			c.MetadataNodes = append(c.MetadataNodes, node)
+		case RoleGateway:
+			c.Gateways = append(c.Gateways, node)
 		case RoleIndex:
 			c.IndexNodes = append(c.IndexNodes, node)
 		default:

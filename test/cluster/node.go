@@ -31,6 +31,7 @@ type Node struct {
 	Role          string   `json:"role"`
 	Index         int      `json:"index"`
 	Address       string   `json:"http_address"`
+	S3Address     string   `json:"s3_address"`
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`

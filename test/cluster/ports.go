@@ -14,6 +14,7 @@ const (
 	firstPort     = 26000
 	lastPort      = 32767
 	portBlockSize = 128
+	s3BlockOffset = -8 * portBlockSize
 	portTimeout   = 2 * time.Minute
 )
 
@@ -21,10 +22,20 @@ const (
 // no other caller in any process receives until the test ends.
 func ReservePorts(t testing.TB, portCount int) int {
 	t.Helper()
+	return reserveClusterPorts(t, portCount, false)
+}
+
+// reserveClusterPorts is ReservePorts. With hasS3, it also reserves the block that has the S3 ports of `smalti dev`.
+func reserveClusterPorts(t testing.TB, portCount int, hasS3 bool) int {
+	t.Helper()
 	var basePort int
 	WaitUntil(t, portTimeout, strconv.Itoa(portCount)+" consecutive ports are free", func() bool {
 		for basePort = firstPort; basePort+portCount <= lastPort; basePort += portBlockSize {
 			locks, locked := lockPortBlocks(basePort, portCount)
+			if locked && hasS3 {
+				s3Locks, isS3Locked := lockPortBlocks(basePort+s3BlockOffset, portBlockSize)
+				locks, locked = append(locks, s3Locks...), isS3Locked && arePortsFree(basePort+s3BlockOffset, portBlockSize)
+			}
 			if locked && arePortsFree(basePort, portCount) {
 				t.Cleanup(func() { closeAll(locks) })
 				return true

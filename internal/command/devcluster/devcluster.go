@@ -131,6 +131,9 @@ func (c *Command) Run(ctx context.Context) error {
 		len(metadata), len(volumes), time.Since(startTime).Round(10*time.Millisecond))
 	for _, gateway := range gateways {
 		fmt.Printf("  Gateway              http://%s/\n", gateway.node.HTTPAddress)
+		if gateway.node.S3Address != "" {
+			fmt.Printf("  S3 endpoint          http://%s\n", gateway.node.S3Address)
+		}
 	}
 	if c.hasIndex() {
 		fmt.Printf("  S3 credentials       AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s\n", key.ID, key.Secret)
@@ -155,11 +158,16 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 	indexNodes := layout.planIndexNodes(metadata, c.Dir)
 	// Without this check, the readiness probes could be answered by another cluster.
 	for _, node := range slices.Concat(metadata, volumes, indexNodes, layout.planGateways(metadata)) {
-		listener, err := net.Listen("tcp", node.HTTPAddress)
-		if err != nil {
-			return nil, nil, fmt.Errorf("%s: %w (choose other ports with --base-port)", node.getName(), err)
+		for _, address := range []string{node.HTTPAddress, node.S3Address} {
+			if address == "" {
+				continue
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return nil, nil, fmt.Errorf("%s: %w (choose other ports with --base-port)", node.getName(), err)
+			}
+			_ = listener.Close()
 		}
-		_ = listener.Close()
 	}
 	if isNew {
 		if err := bootstrapNodes(ctx, metadata, fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)); err != nil {

@@ -22,6 +22,7 @@ import (
 const (
 	volumePortOffset   = config.DefaultVolumePort - config.DefaultMetadataPort
 	gatewayPortOffset  = config.DefaultGatewayPort - config.DefaultMetadataPort
+	s3PortOffset       = -1000
 	maxGatewayCount    = volumePortOffset - gatewayPortOffset
 	addressesPerSubnet = 250
 	maxMetadataCount   = 9
@@ -33,7 +34,7 @@ const (
 type Layout struct {
 	MetadataNodes     int           `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
 	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
-	Gateways          *int          `json:"gateways" placeholder:"1" help:"Number of gateways. The first listens 47 ports above --base-port."`
+	Gateways          *int          `json:"gateways" placeholder:"1" help:"Number of gateways. The first listens 47 ports above --base-port, and for S3 1,000 below it."`
 	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
 	VolumeSize        config.Size   `json:"volume_size" placeholder:"1GiB" help:"Size at which a volume stops taking uploads. Small disks lower it."`
 	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
@@ -58,6 +59,7 @@ type Node struct {
 	Role        string   `json:"role"`
 	Index       int      `json:"index"`
 	HTTPAddress string   `json:"http_address"`
+	S3Address   string   `json:"s3_address,omitempty"`
 	PID         int      `json:"pid"`
 	DataDir     string   `json:"data_dir,omitempty"`
 	Command     []string `json:"command"`
@@ -126,6 +128,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
 		return fmt.Errorf("--base-port %d with %d volume servers needs ports outside 1 to 65535", l.BasePort, l.VolumeServers)
+	case l.hasIndex() && *l.Gateways > 0 && l.BasePort+s3PortOffset < 1:
+		return fmt.Errorf("--base-port is %d, but S3 listens %d ports below it", l.BasePort, -s3PortOffset)
 	case l.CacheMaxAge != nil:
 		return config.ReadFlags{CacheMaxAge: *l.CacheMaxAge}.CheckCacheMaxAge()
 	}
@@ -195,10 +199,16 @@ func joinAddresses(nodes []Node) string {
 func (l Layout) planGateways(metadata []Node) (gateways []Node) {
 	_, threadCount := l.countThreads(runtime.GOMAXPROCS(0))
 	for i := range *l.Gateways {
-		address := l.formatAddress(fmt.Sprintf("127.3.0.%d", i+1), gatewayPortOffset+i)
+		host := fmt.Sprintf("127.3.0.%d", i+1)
+		address := l.formatAddress(host, gatewayPortOffset+i)
 		command := []string{metadata[0].Command[0], "gateway", "--listen", address, "--metadata", joinAddresses(metadata), "--threads", strconv.Itoa(threadCount)}
 		command = appendFlag(appendFlag(command, "shared-batch-signatures", l.SharedBatchSignatures), "cache-max-age", l.CacheMaxAge)
-		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: command})
+		var s3Address string
+		if l.hasIndex() {
+			s3Address = l.formatAddress(host, s3PortOffset+i)
+			command = append(command, "--s3-listen", s3Address)
+		}
+		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, S3Address: s3Address, Command: command})
 	}
 	return gateways
 }

@@ -126,10 +126,19 @@ func checkExpiry(expiry, now time.Time) error {
 
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
+// CanonicalizeName returns the key in an http.Header for a parameter or a form field. User metadata keeps its
+// prefix even if no header can have its name, so that it is refused and not dropped.
+func CanonicalizeName(name string) string {
+	if suffix, isMetadata := strings.CutPrefix(strings.ToLower(name), "x-amz-meta-"); isMetadata {
+		name = amzPrefix + "Meta-" + suffix
+	}
+	return http.CanonicalHeaderKey(name)
+}
+
 // copyAmzParameters adds to header the x-amz-* parameters that it lacks.
 func copyAmzParameters(header http.Header, query url.Values) {
 	for name, values := range query {
-		if name = http.CanonicalHeaderKey(name); strings.HasPrefix(name, amzPrefix) && header[name] == nil {
+		if name = CanonicalizeName(name); strings.HasPrefix(name, amzPrefix) && header[name] == nil {
 			header[name] = values
 		}
 	}

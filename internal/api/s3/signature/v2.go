@@ -63,7 +63,7 @@ func buildStringV2(r *http.Request, query url.Values, virtualBucket, date string
 	slices.Sort(names)
 	for _, name := range names {
 		// A parameter can have a line feed, with which it could absorb the next signed header.
-		text = fmt.Appendf(text, "%s:%s\n", name, strings.ReplaceAll(strings.Join(r.Header.Values(name), ","), "\n", " "))
+		text = appendLines(text, strings.ReplaceAll(name+":"+strings.Join(r.Header[CanonicalizeName(name)], ","), "\n", " "))
 	}
 	if virtualBucket != "" {
 		text = append(append(text, '/'), virtualBucket...)

@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
+	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
+	"github.com/mosaic-lens/smalti/internal/api/s3/s3xml"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+var errNotModified = errors.New("the object is not modified")
+
+// parseWriteCondition returns nil for an unconditional write.
+func parseWriteCondition(header http.Header) (*schema.Condition, error) {
+	ifMatch, ifNoneMatch := strings.Join(header["If-Match"], ","), strings.Join(header["If-None-Match"], ",")
+	switch {
+	case strings.Contains(ifMatch, ",") || strings.Contains(ifNoneMatch, ",") || header["If-Unmodified-Since"] != nil:
+		return nil, s3error.NotImplemented.Errorf("a write supports only If-Match and If-None-Match, each with one ETag or *")
+	case ifMatch == "" && ifNoneMatch == "":
+		return nil, nil
+	}
+	return &schema.Condition{IfMatch: s3xml.UnquoteETag(ifMatch), IfNoneMatch: s3xml.UnquoteETag(strings.TrimPrefix(ifNoneMatch, "W/"))}, nil
+}
+
+func (r *request) parseDeleteCondition() (*schema.Condition, error) {
+	condition, err := parseWriteCondition(r.Header)
+	if err != nil {
+		return nil, err
+	}
+	condition = cmp.Or(condition, &schema.Condition{})
+	if text := r.Header.Get("X-Amz-If-Match-Last-Modified-Time"); text != "" {
+		modifyTime, err := http.ParseTime(text)
+		if err != nil {
+			return nil, s3error.InvalidArgument.Errorf("x-amz-if-match-last-modified-time is %q, expected an HTTP date", text)
+		}
+		condition.ModifyTimeSeconds = new(modifyTime.Unix())
+	}
+	condition.Size, err = r.parseSizeHeader("X-Amz-If-Match-Size")
+	return condition, err
+}
+
+// checkReadConditions returns nil, objects.ErrPreconditionFailed or errNotModified (RFC 9110, section 13.2.2).
+// prefix precedes the names of the headers.
+func checkReadConditions(header http.Header, prefix string, object objects.Object) error {
+	if etags := header[prefix+"If-Match"]; etags != nil {
+		if !containsETag(etags, object, "") {
+			return objects.ErrPreconditionFailed
+		}
+	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Unmodified-Since"]); isValid && order > 0 {
+		return objects.ErrPreconditionFailed
+	}
+	if etags := header[prefix+"If-None-Match"]; etags != nil {
+		if containsETag(etags, object, "W/") {
+			return errNotModified
+		}
+	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Modified-Since"]); isValid && order <= 0 {
+		return errNotModified
+	}
+	return nil
+}
+
+// containsETag accepts ETags without quotes, as S3 does, and ignores weakPrefix.
+func containsETag(lists []string, object objects.Object, weakPrefix string) bool {
+	for item := range strings.SplitSeq(strings.Join(lists, ","), ",") {
+		if etag := s3xml.UnquoteETag(strings.TrimPrefix(strings.TrimSpace(item), weakPrefix)); etag == "*" || etag == object.FormatETag() {
+			return true
+		}
+	}
+	return false
+}
+
+// compareModifyTime compares the object's time with the date in a header.
+func compareModifyTime(object objects.Object, values []string) (order int, isValid bool) {
+	if values == nil {
+		return 0, false
+	}
+	date, err := http.ParseTime(values[0])
+	return cmp.Compare(object.ModifyTimeMs/1000, date.Unix()), err == nil
+}
+
+// isRangeCurrent evaluates If-Range.
+func isRangeCurrent(header http.Header, object objects.Object) bool {
+	values := header["If-Range"]
+	order, isDate := compareModifyTime(object, values)
+	return values == nil || isDate && order == 0 || s3xml.UnquoteETag(values[0]) == object.FormatETag()
+}
+
+// parseRange ignores a header that is malformed or has several ranges, as S3 does.
+func parseRange(text string, size int64) (selected objects.Range, isPartial bool, err error) {
+	specification, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasHyphen := strings.Cut(strings.TrimSpace(specification), "-")
+	first, last := parseOffset(firstText), parseOffset(lastText)
+	switch isWellFormed := hasUnit && hasHyphen; {
+	case isWellFormed && firstText == "" && last >= 0:
+		first, last = max(size-last, 0), size
+	case isWellFormed && first >= 0 && lastText == "":
+		last = size
+	case !isWellFormed || first < 0 || last < first:
+		return objects.Range{Length: size}, false, nil
+	}
+	if first >= size {
+		return selected, false, s3error.InvalidRange.Errorf("the range %q has no byte of the object, whose size is %d", text, size)
+	}
+	return objects.Range{Offset: first, Length: min(last, size-1) - first + 1}, true, nil
+}
+
+// parseOffset returns -1 unless text is a decimal number. It saturates.
+func parseOffset(text string) int64 {
+	if text == "" || strings.Trim(text, "0123456789") != "" {
+		return -1
+	}
+	offset, _ := strconv.ParseInt(text, 10, 64)
+	return offset
+}
+
+// parseCopyRange returns the whole source for empty text.
+func parseCopyRange(text string, size int64) (objects.Range, error) {
+	specification, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	switch first, last := parseOffset(firstText), parseOffset(lastText); {
+	case text == "":
+		return objects.Range{Length: size}, nil
+	case !hasUnit || first < 0 || last < first:
+		return objects.Range{}, s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST", text)
+	case last >= size:
+		return objects.Range{}, s3error.InvalidRange.Errorf("x-amz-copy-source-range is %q, but the source has %d bytes", text, size)
+	default:
+		return objects.Range{Offset: first, Length: last - first + 1}, nil
+	}
+}

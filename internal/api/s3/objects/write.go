@@ -1,0 +1,163 @@
+package objects
+
+import (
+	"context"
+	"io"
+
+	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/index/content"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+const (
+	// maxBufferedSize is the largest content that the Go client hedges.
+	maxBufferedSize = 8 << 20
+	// streamMemory covers the Go client's buffer and connection.
+	streamMemory = bufferpool.SegmentSize + 64<<10
+)
+
+// Write has the arguments that all writes of an object share. Only Path is required.
+type Write struct {
+	Path
+	Condition *schema.Condition
+	Metadata  *schema.Metadata
+	Tags      []*schema.Pair
+}
+
+// PutObject saves body, and then evaluates the condition and names it in one step.
+func (s *Session) PutObject(ctx context.Context, write Write, body *payload.Reader) (object Object, err error) {
+	if err := checkKey(write.Key); err != nil {
+		return object, err
+	}
+	if err := s.runInBucket(ctx, write.Bucket, permitWrite, func(*Bucket) error { return nil }); err != nil {
+		return object, err
+	}
+	err = s.store.SaveContent(ctx, body, func(saved *schema.Content) error {
+		result, bucket, err := s.updateBucket(ctx, write.Bucket, func(bucketID uint64) *schema.Operation {
+			return &schema.Operation{Kind: &schema.Operation_PutObject{PutObject: &schema.PutObject{
+				BucketId: bucketID, Name: write.Key, Condition: write.Condition, Content: saved, Metadata: write.Metadata, Tags: write.Tags,
+			}}}
+		})
+		object = Object{Path: write.Path, bucket: bucket, Object: &schema.Object{
+			Version: result.GetVersion(), ModifyTimeMs: result.TimeMs, Size: saved.Size, Md5: saved.Md5, Checksum: saved.Checksum, Tags: write.Tags,
+		}}
+		return err
+	})
+	return object, err
+}
+
+// SaveContent saves body as a claimed file, and passes it to nameContent. If that fails, the claim is released.
+func (s *Store) SaveContent(ctx context.Context, body *payload.Reader, nameContent func(*schema.Content) error) error {
+	file, err := s.saveFile(ctx, body)
+	if err != nil {
+		return err
+	}
+	saved := body.GetContent()
+	saved.FileId = file.ID
+	if err = nameContent(saved); err != nil {
+		s.config.Files.ReleaseFile(file)
+	}
+	return err
+}
+
+// saveFile buffers the content if it can, which lets the client hedge it, and streams it otherwise.
+func (s *Store) saveFile(ctx context.Context, body *payload.Reader) (_ content.File, err error) {
+	buffers := s.config.UploadBuffers
+	prefix := buffers.NewContent(body.GetExpectedSize())
+	defer prefix.Release()
+	for isBuffering := body.GetExpectedSize() <= maxBufferedSize; isBuffering; {
+		err = prefix.Fill(body, prefix.Size()+bufferpool.SegmentSize)
+		isBuffering = err == nil && prefix.Size() <= maxBufferedSize && buffers.HasRoom(bufferpool.ShareOptional)
+	}
+	buffered := io.NewSectionReader(prefix, 0, int64(prefix.Size()))
+	switch isComplete := body.GetContent() != nil; {
+	case isComplete && prefix.Size() == 0:
+		return content.File{}, nil
+	case isComplete:
+		return s.config.Files.SaveFile(ctx, buffered)
+	case err != nil:
+		return content.File{}, err
+	}
+	if err := buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
+		return content.File{}, err
+	}
+	defer buffers.Unreserve(streamMemory)
+	return s.config.Files.SaveFile(ctx, stream{io.MultiReader(buffered, body), body.GetExpectedSize()})
+}
+
+// stream is content that the Go client must not keep in memory. client.Client.Upload describes its methods.
+type stream struct {
+	io.Reader
+	size int64
+}
+
+func (s stream) HasReadTimeout() bool  { return true }
+func (s stream) ExpectedLength() int64 { return s.size }
+
+func (s stream) ContentLength() int64 {
+	if s.size <= maxBufferedSize {
+		return -1
+	}
+	return s.size
+}
+
+// SetTags replaces the tags of an object.
+func (s *Session) SetTags(ctx context.Context, path Path, tags []*schema.Pair) error {
+	if err := checkKey(path.Key); err != nil {
+		return err
+	}
+	_, _, err := s.updateBucket(ctx, path.Bucket, func(bucketID uint64) *schema.Operation {
+		update := &schema.UpdateObject{BucketId: bucketID, Name: path.Key, ReplacesTags: true, Tags: tags}
+		return &schema.Operation{Kind: &schema.Operation_UpdateObject{UpdateObject: update}}
+	})
+	return err
+}
+
+// Deletion is one key of DeleteObjects.
+type Deletion struct {
+	Key       string
+	Condition *schema.Condition
+	// Err is the outcome. A deletion that already has one is skipped.
+	Err error
+}
+
+// DeleteObjects deletes each key independently. Deleting a key that does not exist succeeds.
+func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletions ...*Deletion) error {
+	var pending []*Deletion
+	for _, deletion := range deletions {
+		if deletion.Err == nil {
+			deletion.Err = checkKey(deletion.Key)
+		}
+		if deletion.Err == nil {
+			pending = append(pending, deletion)
+		}
+	}
+	return s.runInBucket(ctx, bucketName, permitWrite, func(bucket *Bucket) (err error) {
+		pending, err = s.applyDeletions(ctx, bucket.Id, pending)
+		return err
+	})
+}
+
+// applyDeletions returns those that the index refused for their access key or bucket, and that refusal.
+func (s *Session) applyDeletions(ctx context.Context, bucketID uint64, deletions []*Deletion) (refused []*Deletion, refusal error) {
+	operations := make([]*schema.Operation, len(deletions))
+	for index, deletion := range deletions {
+		kind := &schema.DeleteObject{BucketId: bucketID, Name: deletion.Key, Condition: deletion.Condition}
+		operations[index] = &schema.Operation{Credential: s.getCredential(), Kind: &schema.Operation_DeleteObject{DeleteObject: kind}}
+	}
+	results, err := s.store.updateIndex(ctx, operations...)
+	if err != nil {
+		return nil, err
+	}
+	for index, result := range results {
+		switch result.Status {
+		case schema.Status_NO_SUCH_OBJECT:
+		case schema.Status_NO_SUCH_ACCESS_KEY, schema.Status_NO_SUCH_BUCKET:
+			refused, refusal = append(refused, deletions[index]), convertStatus(result.Status, 0)
+		default:
+			deletions[index].Err = convertStatus(result.Status, 0)
+		}
+	}
+	return refused, refusal
+}
