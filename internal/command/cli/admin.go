@@ -34,6 +34,7 @@ type AdminCommand struct {
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
 	AcceptLoss   acceptLossCommand   `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
 	AccessKey    accessKeyCommand    `cmd:"" help:"Create, list and revoke the access keys of S3."`
+	Bucket       bucketCommand       `cmd:"" help:"List the buckets of S3, and make them public or private."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection
