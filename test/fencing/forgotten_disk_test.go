@@ -34,7 +34,8 @@ func TestEveryRebuildRemembersAFencedDiskThatRepairHasReplaced(t *testing.T) {
 					return
 				}
 				c.declareLoss()
-				c.acceptLoss(id)
+				_, err := protocol.AcceptLoss.Call(c.t.Context(), c.admin, &protocol.AcceptLossRequest{Volumes: c.metadata[0].ListWaitingVolumes()["incomplete"], IsConfirmed: true})
+				require.NoError(c.t, err)
 				time.Sleep(7 * time.Second) // The disks store the server list.
 				c.wipeMetadataNodes(0, 1, 2)
 				plan := c.planRecovery(new(protocol.PlanRecoveryRequest))

@@ -153,3 +153,12 @@ func SuspendSettings(settings *protocol.ImportSettings) *protocol.ImportSettings
 	suspended.IsSuspended = true
 	return suspended
 }
+
+// SuspendCutovers is SuspendSettings, but includes the volumes that are cut over.
+func SuspendCutovers(settings *protocol.ImportSettings) *protocol.ImportSettings {
+	suspended := SuspendSettings(settings)
+	if suspended != nil {
+		suspended.SuspendsCutovers = true
+	}
+	return suspended
+}

@@ -36,9 +36,11 @@ type ImportSettings struct {
 	// No importer may change a volume, so a delete of a file that is not imported needs no record.
 	IsFinished bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	// Deletes or cutovers may be missing, until an operator accepts that. From cluster version 4 on.
-	IsSuspended   bool `protobuf:"varint,6,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuspended bool `protobuf:"varint,6,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The suspension includes the volumes that are cut over, since release 0.3.0 may have undone deletes in them.
+	SuspendsCutovers bool `protobuf:"varint,7,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportSettings) Reset() {
@@ -109,6 +111,13 @@ func (x *ImportSettings) GetIsFinished() bool {
 func (x *ImportSettings) GetIsSuspended() bool {
 	if x != nil {
 		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *ImportSettings) GetSuspendsCutovers() bool {
+	if x != nil {
+		return x.SuspendsCutovers
 	}
 	return false
 }
@@ -260,7 +269,7 @@ var File_internal_cluster_protocol_import_state_proto protoreflect.FileDescripto
 
 const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\"\xdb\x01\n" +
+	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\"\x88\x02\n" +
 	"\x0eImportSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
@@ -269,7 +278,8 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x12!\n" +
-	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\x9b\x03\n" +
+	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\x12+\n" +
+	"\x11suspends_cutovers\x18\a \x01(\bR\x10suspendsCutovers\"\x9b\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +

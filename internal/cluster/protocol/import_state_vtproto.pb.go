@@ -50,6 +50,16 @@ func (m *ImportSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendsCutovers {
+		i--
+		if m.SuspendsCutovers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsSuspended {
 		i--
 		if m.IsSuspended {
@@ -237,6 +247,9 @@ func (m *ImportSettings) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsSuspended {
+		n += 2
+	}
+	if m.SuspendsCutovers {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -448,6 +461,26 @@ func (m *ImportSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsCutovers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsCutovers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -974,6 +1007,26 @@ func (m *ImportSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsCutovers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsCutovers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

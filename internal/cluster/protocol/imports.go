@@ -99,3 +99,11 @@ func (s PartSigners) Sign(file uint64) (fileid.ID, error) {
 	}
 	return signer.Sign(key, 1), nil
 }
+
+// HasOnlyTombstones reports whether x, a missed state of release 0.3.0, stands for the tombstones of files in its MapFile.
+func (x *ImportState) HasOnlyTombstones() bool { return x.MapFile != 0 && x.MapVersion == 0 }
+
+// HasUntranslatedTombstones reports whether the tombstones of the missed state x are for another map than the one that current serves.
+func (x *ImportState) HasUntranslatedTombstones(current *ImportState) bool {
+	return x.HasOnlyTombstones() && current.GetIsSwitched() && current.MapFile != x.MapFile
+}

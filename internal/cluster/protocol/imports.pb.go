@@ -106,9 +106,11 @@ type ConfigureImportsRequest struct {
 	OldMasters     []string `protobuf:"bytes,3,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
 	IsFinished     *bool    `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3,oneof" json:"is_finished,omitempty"`
 	// From cluster version 4 on.
-	IsSuspended   *bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3,oneof" json:"is_suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuspended *bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3,oneof" json:"is_suspended,omitempty"`
+	// With is_suspended: sets ImportSettings.suspends_cutovers.
+	SuspendsCutovers bool `protobuf:"varint,6,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfigureImportsRequest) Reset() {
@@ -172,6 +174,13 @@ func (x *ConfigureImportsRequest) GetIsFinished() bool {
 func (x *ConfigureImportsRequest) GetIsSuspended() bool {
 	if x != nil && x.IsSuspended != nil {
 		return *x.IsSuspended
+	}
+	return false
+}
+
+func (x *ConfigureImportsRequest) GetSuspendsCutovers() bool {
+	if x != nil {
+		return x.SuspendsCutovers
 	}
 	return false
 }
@@ -947,7 +956,7 @@ var File_internal_cluster_protocol_imports_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a,internal/cluster/protocol/import_state.proto\"\x8c\x02\n" +
+	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a,internal/cluster/protocol/import_state.proto\"\xb9\x02\n" +
 	"\x17ConfigureImportsRequest\x12&\n" +
 	"\fend_reserved\x18\x01 \x01(\rH\x00R\vendReserved\x88\x01\x01\x12(\n" +
 	"\x10sets_old_masters\x18\x02 \x01(\bR\x0esetsOldMasters\x12\x1f\n" +
@@ -955,7 +964,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"oldMasters\x12$\n" +
 	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
 	"isFinished\x88\x01\x01\x12&\n" +
-	"\fis_suspended\x18\x05 \x01(\bH\x02R\visSuspended\x88\x01\x01B\x0f\n" +
+	"\fis_suspended\x18\x05 \x01(\bH\x02R\visSuspended\x88\x01\x01\x12+\n" +
+	"\x11suspends_cutovers\x18\x06 \x01(\bR\x10suspendsCutoversB\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
 	"\f_is_finishedB\x0f\n" +
 	"\r_is_suspended\"\xb2\x02\n" +

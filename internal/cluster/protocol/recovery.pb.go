@@ -94,6 +94,10 @@ type RecoverySource struct {
 	Offers   []*DiskOffer  `protobuf:"bytes,30,rep,name=offers,proto3" json:"offers,omitempty"`
 	// One of its data directories has no disk that gives evidence. No other source need remember that disk.
 	LacksDisk bool `protobuf:"varint,31,opt,name=lacks_disk,json=lacksDisk,proto3" json:"lacks_disk,omitempty"`
+	// For each disk that had no space for a ServerList, the newest server of that list.
+	UnlistedServers []*ListedServer `protobuf:"bytes,17,rep,name=unlisted_servers,json=unlistedServers,proto3" json:"unlisted_servers,omitempty"`
+	// The catalogs' missed_imports, without their deletes.
+	MissedImports []*ImportState `protobuf:"bytes,18,rep,name=missed_imports,json=missedImports,proto3" json:"missed_imports,omitempty"`
 	// Of a metadata node. An intact one has neither halted nor lost its disk.
 	IsIntact bool   `protobuf:"varint,6,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	Process  uint64 `protobuf:"fixed64,7,opt,name=process,proto3" json:"process,omitempty"`
@@ -210,6 +214,20 @@ func (x *RecoverySource) GetLacksDisk() bool {
 		return x.LacksDisk
 	}
 	return false
+}
+
+func (x *RecoverySource) GetUnlistedServers() []*ListedServer {
+	if x != nil {
+		return x.UnlistedServers
+	}
+	return nil
+}
+
+func (x *RecoverySource) GetMissedImports() []*ImportState {
+	if x != nil {
+		return x.MissedImports
+	}
+	return nil
 }
 
 func (x *RecoverySource) GetIsIntact() bool {
@@ -690,6 +708,8 @@ type Evidence struct {
 	UncommittedKeys []uint32 `protobuf:"varint,8,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
 	// That of the last log that was seen to have the volume.
 	RecoveryCount uint32 `protobuf:"varint,9,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// The live files at some time after the seal. It is absent unless the disk has seen a complete list.
+	SavedKeys *KeySet `protobuf:"bytes,11,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -778,6 +798,13 @@ func (x *Evidence) GetRecoveryCount() uint32 {
 	return 0
 }
 
+func (x *Evidence) GetSavedKeys() *KeySet {
+	if x != nil {
+		return x.SavedKeys
+	}
+	return nil
+}
+
 func (x *Evidence) GetCommitted() []uint64 {
 	if x != nil {
 		return x.Committed
@@ -795,6 +822,50 @@ func (x *Evidence) GetHeld() []*HeldBitmap {
 func (x *Evidence) GetPinnedDigests() []*PinnedDigest {
 	if x != nil {
 		return x.PinnedDigests
+	}
+	return nil
+}
+
+type KeySet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bitmap        []uint64               `protobuf:"fixed64,1,rep,packed,name=bitmap,proto3" json:"bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySet) Reset() {
+	*x = KeySet{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySet) ProtoMessage() {}
+
+func (x *KeySet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySet.ProtoReflect.Descriptor instead.
+func (*KeySet) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeySet) GetBitmap() []uint64 {
+	if x != nil {
+		return x.Bitmap
 	}
 	return nil
 }
@@ -818,7 +889,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +901,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +914,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredReplica) GetId() uint32 {
@@ -913,7 +984,7 @@ type HeldBitmap struct {
 
 func (x *HeldBitmap) Reset() {
 	*x = HeldBitmap{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +996,7 @@ func (x *HeldBitmap) String() string {
 func (*HeldBitmap) ProtoMessage() {}
 
 func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1009,7 @@ func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldBitmap.ProtoReflect.Descriptor instead.
 func (*HeldBitmap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldBitmap) GetReplica() uint32 {
@@ -981,7 +1052,7 @@ type ListStoredDigestsRequest struct {
 
 func (x *ListStoredDigestsRequest) Reset() {
 	*x = ListStoredDigestsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1064,7 @@ func (x *ListStoredDigestsRequest) String() string {
 func (*ListStoredDigestsRequest) ProtoMessage() {}
 
 func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1077,7 @@ func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListStoredDigestsRequest) GetDisk() uint64 {
@@ -1077,7 +1148,7 @@ type ListStoredDigestsResponse struct {
 
 func (x *ListStoredDigestsResponse) Reset() {
 	*x = ListStoredDigestsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1160,7 @@ func (x *ListStoredDigestsResponse) String() string {
 func (*ListStoredDigestsResponse) ProtoMessage() {}
 
 func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1173,7 @@ func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
@@ -1167,7 +1238,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1250,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1263,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -1365,7 +1436,7 @@ type CheckPositionsRequest struct {
 
 func (x *CheckPositionsRequest) Reset() {
 	*x = CheckPositionsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1448,7 @@ func (x *CheckPositionsRequest) String() string {
 func (*CheckPositionsRequest) ProtoMessage() {}
 
 func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1461,7 @@ func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsRequest.ProtoReflect.Descriptor instead.
 func (*CheckPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckPositionsRequest) GetPositions() []*history.Position {
@@ -1410,7 +1481,7 @@ type CheckPositionsResponse struct {
 
 func (x *CheckPositionsResponse) Reset() {
 	*x = CheckPositionsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1493,7 @@ func (x *CheckPositionsResponse) String() string {
 func (*CheckPositionsResponse) ProtoMessage() {}
 
 func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1506,7 @@ func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsResponse.ProtoReflect.Descriptor instead.
 func (*CheckPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckPositionsResponse) GetIsLacking() []bool {
@@ -1454,7 +1525,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1537,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1550,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -1505,7 +1576,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1588,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1601,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1585,7 +1656,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1668,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1681,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1638,7 +1709,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1721,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1734,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1684,7 +1755,7 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xc4\x06\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xd3\a\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
@@ -1697,7 +1768,9 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x122\n" +
 	"\x06offers\x18\x1e \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x1d\n" +
 	"\n" +
-	"lacks_disk\x18\x1f \x01(\bR\tlacksDisk\x12\x1b\n" +
+	"lacks_disk\x18\x1f \x01(\bR\tlacksDisk\x12H\n" +
+	"\x10unlisted_servers\x18\x11 \x03(\v2\x1d.smalti.protocol.ListedServerR\x0funlistedServers\x12C\n" +
+	"\x0emissed_imports\x18\x12 \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\x12\x1b\n" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
@@ -1736,7 +1809,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\xa9\x03\n" +
+	"nextVolume\"\xe1\x03\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
@@ -1745,10 +1818,14 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	" \x01(\x06R\x04disk\x12:\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12)\n" +
 	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12%\n" +
-	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x12\x1c\n" +
+	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x126\n" +
+	"\n" +
+	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\x8a\x02\n" +
+	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\" \n" +
+	"\x06KeySet\x12\x16\n" +
+	"\x06bitmap\x18\x01 \x03(\x06R\x06bitmap\"\x8a\x02\n" +
 	"\rStoredReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
@@ -1845,7 +1922,7 @@ func file_internal_cluster_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
@@ -1857,50 +1934,55 @@ var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(*ListEvidenceRequest)(nil),       // 7: smalti.protocol.ListEvidenceRequest
 	(*ListEvidenceResponse)(nil),      // 8: smalti.protocol.ListEvidenceResponse
 	(*Evidence)(nil),                  // 9: smalti.protocol.Evidence
-	(*StoredReplica)(nil),             // 10: smalti.protocol.StoredReplica
-	(*HeldBitmap)(nil),                // 11: smalti.protocol.HeldBitmap
-	(*ListStoredDigestsRequest)(nil),  // 12: smalti.protocol.ListStoredDigestsRequest
-	(*ListStoredDigestsResponse)(nil), // 13: smalti.protocol.ListStoredDigestsResponse
-	(*RecoveryPlan)(nil),              // 14: smalti.protocol.RecoveryPlan
-	(*CheckPositionsRequest)(nil),     // 15: smalti.protocol.CheckPositionsRequest
-	(*CheckPositionsResponse)(nil),    // 16: smalti.protocol.CheckPositionsResponse
-	(*ApplyRecoveryRequest)(nil),      // 17: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 18: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 19: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 20: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 21: smalti.history.Position
-	(*ImportSettings)(nil),            // 22: smalti.protocol.ImportSettings
-	(*Location)(nil),                  // 23: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 24: smalti.protocol.DiskStatus
-	(*DiskOffer)(nil),                 // 25: smalti.protocol.DiskOffer
-	(*Collection)(nil),                // 26: smalti.protocol.Collection
-	(*Volume)(nil),                    // 27: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 28: smalti.protocol.PinnedDigest
+	(*KeySet)(nil),                    // 10: smalti.protocol.KeySet
+	(*StoredReplica)(nil),             // 11: smalti.protocol.StoredReplica
+	(*HeldBitmap)(nil),                // 12: smalti.protocol.HeldBitmap
+	(*ListStoredDigestsRequest)(nil),  // 13: smalti.protocol.ListStoredDigestsRequest
+	(*ListStoredDigestsResponse)(nil), // 14: smalti.protocol.ListStoredDigestsResponse
+	(*RecoveryPlan)(nil),              // 15: smalti.protocol.RecoveryPlan
+	(*CheckPositionsRequest)(nil),     // 16: smalti.protocol.CheckPositionsRequest
+	(*CheckPositionsResponse)(nil),    // 17: smalti.protocol.CheckPositionsResponse
+	(*ApplyRecoveryRequest)(nil),      // 18: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 19: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 20: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 21: smalti.protocol.RecoveryPage
+	(*history.Position)(nil),          // 22: smalti.history.Position
+	(*ImportSettings)(nil),            // 23: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 24: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 25: smalti.protocol.DiskStatus
+	(*DiskOffer)(nil),                 // 26: smalti.protocol.DiskOffer
+	(*ImportState)(nil),               // 27: smalti.protocol.ImportState
+	(*Collection)(nil),                // 28: smalti.protocol.Collection
+	(*Volume)(nil),                    // 29: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 30: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
-	21, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	22, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
 	2,  // 1: smalti.protocol.RecoverySource.server_list:type_name -> smalti.protocol.ServerList
-	22, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
-	23, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	24, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	25, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
-	6,  // 6: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	26, // 7: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
-	21, // 8: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
-	3,  // 9: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	21, // 10: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
-	9,  // 11: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	27, // 12: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	10, // 13: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	11, // 14: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	28, // 15: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 16: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	21, // 17: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	24, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	25, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	26, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
+	3,  // 6: smalti.protocol.RecoverySource.unlisted_servers:type_name -> smalti.protocol.ListedServer
+	27, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
+	6,  // 8: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	28, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
+	22, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	3,  // 11: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
+	22, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	9,  // 13: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	29, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	11, // 15: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	10, // 16: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
+	12, // 17: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	30, // 18: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 19: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	22, // 20: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -1918,7 +2000,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_recovery_proto_rawDesc), len(file_internal_cluster_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

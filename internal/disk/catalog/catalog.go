@@ -150,7 +150,8 @@ func (u *Update) countEntries() (entryCount int) {
 // getWeight returns the number of ordinary entries that take as much space as e.
 func (e *Entry) getWeight() int {
 	deleteCount := len(e.Volume.GetImport().GetDeletedKeys())
-	return 1 + deleteCount/recordedDeletesPerEntry + len(e.Deleted)/bitmapWordsPerEntry + len(e.UncommittedKeys)/listedKeysPerEntry + len(e.PinnedDigests)/pinsPerEntry
+	return 1 + deleteCount/recordedDeletesPerEntry + (len(e.Deleted)+len(e.SavedKeys.GetBitmap()))/bitmapWordsPerEntry +
+		len(e.UncommittedKeys)/listedKeysPerEntry + len(e.PinnedDigests)/pinsPerEntry
 }
 
 // PutVolume records volume, which must not be modified afterwards, unless the catalog has its epoch or a later one.
@@ -283,5 +284,6 @@ func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
 		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests), ComparedReplica: e.ComparedReplica,
+		SavedKeys: e.SavedKeys,
 	}
 }

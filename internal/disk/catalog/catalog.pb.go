@@ -45,8 +45,10 @@ type Entry struct {
 	PinnedDigests map[uint32][]byte `protobuf:"bytes,8,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In a volume from before cluster version 3: a replica on this disk of which every marked copy was compared with another, or 0. From cluster version 4 on.
 	ComparedReplica uint32 `protobuf:"varint,9,opt,name=compared_replica,json=comparedReplica,proto3" json:"compared_replica,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The files of the sealed volume, so that a rebuild notices one that damage has erased. From cluster version 4 on.
+	SavedKeys     *protocol.KeySet `protobuf:"bytes,10,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -140,6 +142,13 @@ func (x *Entry) GetComparedReplica() uint32 {
 		return x.ComparedReplica
 	}
 	return 0
+}
+
+func (x *Entry) GetSavedKeys() *protocol.KeySet {
+	if x != nil {
+		return x.SavedKeys
+	}
+	return nil
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -315,7 +324,7 @@ var File_internal_disk_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf3\x03\n" +
+	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xab\x04\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -326,7 +335,10 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"keepsMarks\x12C\n" +
 	"\x0emissed_imports\x18\a \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\x12O\n" +
 	"\x0epinned_digests\x18\b \x03(\v2(.smalti.catalog.Entry.PinnedDigestsEntryR\rpinnedDigests\x12)\n" +
-	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x1a@\n" +
+	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x126\n" +
+	"\n" +
+	"saved_keys\x18\n" +
+	" \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x04\n" +
@@ -370,25 +382,27 @@ var file_internal_disk_catalog_catalog_proto_goTypes = []any{
 	nil,                             // 4: smalti.catalog.Update.PinnedDigestsEntry
 	(*protocol.Volume)(nil),         // 5: smalti.protocol.Volume
 	(*protocol.ImportState)(nil),    // 6: smalti.protocol.ImportState
-	(*history.Position)(nil),        // 7: smalti.history.Position
-	(*protocol.ImportSettings)(nil), // 8: smalti.protocol.ImportSettings
-	(*protocol.Collection)(nil),     // 9: smalti.protocol.Collection
+	(*protocol.KeySet)(nil),         // 7: smalti.protocol.KeySet
+	(*history.Position)(nil),        // 8: smalti.history.Position
+	(*protocol.ImportSettings)(nil), // 9: smalti.protocol.ImportSettings
+	(*protocol.Collection)(nil),     // 10: smalti.protocol.Collection
 }
 var file_internal_disk_catalog_catalog_proto_depIdxs = []int32{
-	5, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
-	6, // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
-	3, // 2: smalti.catalog.Entry.pinned_digests:type_name -> smalti.catalog.Entry.PinnedDigestsEntry
-	7, // 3: smalti.catalog.Update.position:type_name -> smalti.history.Position
-	0, // 4: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
-	2, // 5: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
-	8, // 6: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
-	4, // 7: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
-	9, // 8: smalti.catalog.Update.collections:type_name -> smalti.protocol.Collection
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
+	6,  // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
+	3,  // 2: smalti.catalog.Entry.pinned_digests:type_name -> smalti.catalog.Entry.PinnedDigestsEntry
+	7,  // 3: smalti.catalog.Entry.saved_keys:type_name -> smalti.protocol.KeySet
+	8,  // 4: smalti.catalog.Update.position:type_name -> smalti.history.Position
+	0,  // 5: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
+	2,  // 6: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
+	9,  // 7: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
+	4,  // 8: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
+	10, // 9: smalti.catalog.Update.collections:type_name -> smalti.protocol.Collection
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_disk_catalog_catalog_proto_init() }

@@ -31,13 +31,18 @@ func (c *Catalog) SyncDropMarker(volume uint32) error {
 	if len(name) > maxFileNameLength {
 		return fmt.Errorf("the drop marker of volume %d needs a name of %d bytes, but the limit is %d", volume, len(name), maxFileNameLength)
 	}
-	system, path := c.volumesFile.system, filepath.Join(c.getDirectory(), name)
+	path := filepath.Join(c.getDirectory(), name)
+	if !slices.Contains(c.dropMarkerPaths, path) {
+		c.dropMarkerPaths = append(c.dropMarkerPaths, path)
+	}
+	return c.syncEmptyFile(path)
+}
+
+func (c *Catalog) syncEmptyFile(path string) error {
+	system := c.volumesFile.system
 	handle, err := system.OpenFile(path, os.O_CREATE)
 	if err != nil {
 		return err
-	}
-	if !slices.Contains(c.dropMarkerPaths, path) {
-		c.dropMarkerPaths = append(c.dropMarkerPaths, path)
 	}
 	return errors.Join(handle.Sync(), handle.Close(), system.SyncDir(c.getDirectory()))
 }

@@ -1515,8 +1515,10 @@ type RaiseVersion struct {
 	CheckedIndex uint64 `protobuf:"varint,2,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	// From cluster version 4 on: the command only records MIGRATION_RECORD_FINALIZED.
 	CompletesMigration bool `protobuf:"varint,3,opt,name=completes_migration,json=completesMigration,proto3" json:"completes_migration,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With the change to cluster version 4: sets ImportSettings.suspends_cutovers.
+	SuspendsCutovers bool `protobuf:"varint,4,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaiseVersion) Reset() {
@@ -1566,6 +1568,13 @@ func (x *RaiseVersion) GetCheckedIndex() uint64 {
 func (x *RaiseVersion) GetCompletesMigration() bool {
 	if x != nil {
 		return x.CompletesMigration
+	}
+	return false
+}
+
+func (x *RaiseVersion) GetSuspendsCutovers() bool {
+	if x != nil {
+		return x.SuspendsCutovers
 	}
 	return false
 }
@@ -1986,11 +1995,12 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x13first_unused_volume\x18\x05 \x01(\rR\x11firstUnusedVolumeB\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
-	"\f_rebalancing\"\x8d\x01\n" +
+	"\f_rebalancing\"\xba\x01\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\x12/\n" +
-	"\x13completes_migration\x18\x03 \x01(\bR\x12completesMigration\"{\n" +
+	"\x13completes_migration\x18\x03 \x01(\bR\x12completesMigration\x12+\n" +
+	"\x11suspends_cutovers\x18\x04 \x01(\bR\x10suspendsCutovers\"{\n" +
 	"\x10ConfigureImports\x12B\n" +
 	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x81\x01\n" +

@@ -1440,6 +1440,16 @@ func (m *RaiseVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendsCutovers {
+		i--
+		if m.SuspendsCutovers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CompletesMigration {
 		i--
 		if m.CompletesMigration {
@@ -2374,6 +2384,9 @@ func (m *RaiseVersion) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedIndex))
 	}
 	if m.CompletesMigration {
+		n += 2
+	}
+	if m.SuspendsCutovers {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5745,6 +5758,26 @@ func (m *RaiseVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CompletesMigration = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsCutovers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsCutovers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9698,6 +9731,26 @@ func (m *RaiseVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CompletesMigration = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsCutovers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsCutovers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,15 @@ func (c *contents) hasUndeclaredRebuild() bool {
 	return slices.ContainsFunc(c.listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
+// HasCutoverAfterUnknownVolumes reports whether source is cut over, and unknown ids lie between the reservation and the volume with its map.
+func (s *State) HasCutoverAfterUnknownVolumes(source uint32) bool {
+	state, _ := s.GetImport(source)
+	mapVolume, _ := protocol.UnpackFile(state.GetMapFile())
+	return state.GetIsSwitched() && slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool {
+		return !ids.IsUnused && ids.Last >= s.ImportSettings().GetEndReserved() && ids.Last < mapVolume
+	})
+}
+
 // GetImport returns the state of a reserved volume and its import volumes in id order, or nil if it has none. It omits the archives.
 func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
 	return s.current.Load().getImport(source)
@@ -110,7 +119,7 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.
 		response.MayHaveAbsentParts = isSuspended || !s.HasDeclaredLoss() && len(unknown) > 0 && !unknown[0].IsLost
 	} else {
-		response.MayHaveAbsentParts = isSuspended && (!state.GetIsSwitched() || isMapLost(state, parts))
+		response.MayHaveAbsentParts = isSuspended && (!state.GetIsSwitched() || response.Settings.GetSuspendsCutovers() || isMapLost(state, parts))
 	}
 	var mainFileCount uint32
 	for _, part := range parts {

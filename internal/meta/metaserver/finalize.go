@@ -27,11 +27,8 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 		return nil, protocol.ErrMigrationRequired
 	}
 	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: uint32(version.MaxCluster)}
-	// A migration refuses the deletes and the moves that resolve such a drop.
-	if s.state.ClusterVersion() == version.Cluster3 || !s.hasUnfencedEarlyHistory() {
-		if err := s.checkReturnedDisks(ctx, protocol.CheckAnonymousDrops); err != nil {
-			return nil, err
-		}
+	if err := s.checkAnonymousDrops(ctx, s.state.Servers()); err != nil {
+		return nil, err
 	}
 	var err error
 	if checkedIndex := s.state.Index(); response.PreviousClusterVersion < response.ClusterVersion {
@@ -52,6 +49,7 @@ func (s *Server) raiseClusterVersion(ctx context.Context, servers []*metadata.Se
 	if err := s.checkNodeVersions(ctx, servers); err != nil {
 		return err
 	}
+	command.SuspendsCutovers = s.mustSuspendCutovers(ctx)
 	// No earlier release can read a log with the command, so a refusal must precede it.
 	if err := s.catchUp(ctx); err != nil {
 		return err

@@ -45,7 +45,7 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	if resumes := request.IsSuspended != nil && !*request.IsSuspended; resumes {
-		if err := s.checkReturnedDisks(ctx, protocol.CheckMissedImports); err != nil {
+		if err := s.checkReturnedDisks(ctx, s.state.Servers(), protocol.CheckMissedImports); err != nil {
 			return nil, err
 		}
 	}

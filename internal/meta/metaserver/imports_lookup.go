@@ -67,7 +67,7 @@ func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protoc
 		return nil, err
 	}
 	response, volumeIDs := r.server.state.DescribeImport(source)
-	if response.MayHaveAbsentParts {
+	if response.MayHaveAbsentParts = response.MayHaveAbsentParts || r.server.isCutoverInDoubt(ctx, source); response.MayHaveAbsentParts {
 		return response, nil
 	}
 	for _, id := range volumeIDs {

@@ -53,6 +53,9 @@ func (s *Server) serveApplyLoss(ctx context.Context, request *protocol.ApplyLoss
 // applyLoss fails with the code Conflict, so that the caller tries no other node.
 func (s *Server) applyLoss(ctx context.Context, plan lossPlan) error {
 	if plan.summary.RaisesVersion {
+		if err := s.checkAnonymousDrops(ctx, plan.survivors); err != nil {
+			return err
+		}
 		if err := s.raiseClusterVersion(ctx, plan.survivors, plan.checkedIndex); err != nil {
 			return err
 		}

@@ -12,18 +12,21 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// checkReturnedDisks returns nil if check succeeds at every server that has a disk in service, or the metadata was never rebuilt.
-func (s *Server) checkReturnedDisks(ctx context.Context, check rpc.Procedure[protocol.Empty, protocol.Empty]) error {
+// checkAnonymousDrops precedes the end of an upgrade. Volume servers keep such drops of other disks only in memory.
+func (s *Server) checkAnonymousDrops(ctx context.Context, servers []*metadata.Server) error {
+	err := s.checkReturnedDisks(ctx, servers, protocol.CheckAnonymousDrops)
+	if err != nil && s.state.GetMigrationPhase() != metadata.MigrationComplete {
+		return fmt.Errorf("%w\nA migration refuses deletes and moves. To resolve a drop, rebuild the metadata with every server: smalti admin recover", err)
+	}
+	return err
+}
+
+// checkReturnedDisks returns nil if check succeeds at each of servers that has a disk in service, or the metadata was never rebuilt.
+func (s *Server) checkReturnedDisks(ctx context.Context, servers []*metadata.Server, check rpc.Procedure[protocol.Empty, protocol.Empty]) error {
 	if s.log.History().GetPosition().GetRecoveryCount() == 0 {
 		return nil
 	}
-	var addresses []string
-	for _, server := range s.state.Servers() {
-		if slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing && disk.Admission < metadata.DiskFenced }) {
-			addresses = append(addresses, server.Location.Address)
-		}
-	}
-	failures := checkNodes(ctx, addresses, func(ctx context.Context, address string) error {
+	failures := checkNodes(ctx, listAddressesInService(servers), func(ctx context.Context, address string) error {
 		switch _, err := check.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty)); {
 		case err == nil:
 			return nil
@@ -38,6 +41,15 @@ func (s *Server) checkReturnedDisks(ctx context.Context, check rpc.Procedure[pro
 	}
 	return rpc.Errorf(rpc.Conflict, "nothing was changed, since %d servers may have deletes that the metadata lacks:\n%v",
 		len(failures), errors.Join(failures[:min(len(failures), maxListedNodeCount)]...))
+}
+
+func listAddressesInService(servers []*metadata.Server) (addresses []string) {
+	for _, server := range servers {
+		if slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing && disk.Admission < metadata.DiskFenced }) {
+			addresses = append(addresses, server.Location.Address)
+		}
+	}
+	return addresses
 }
 
 // checkNodes calls check for all addresses at once, and returns its errors.

@@ -46,12 +46,13 @@ type Server struct {
 	recovery     *recovery.Service
 	confirmation *confirmation.Service
 
-	heartbeats    *heartbeatQueue
-	reports       reportSchedule
-	refusals      refusalTable
-	assignLimiter *admission.AssignLimiter
-	bulkReads     chan struct{}
-	importHedger  rpc.Hedger
+	heartbeats     *heartbeatQueue
+	reports        reportSchedule
+	refusals       refusalTable
+	assignLimiter  *admission.AssignLimiter
+	bulkReads      chan struct{}
+	importHedger   rpc.Hedger
+	missedCutovers missedCutoverCheck
 }
 
 var _ node.Service = (*Server)(nil)

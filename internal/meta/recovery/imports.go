@@ -42,23 +42,30 @@ func (s importStates) add(volume *MergedVolume, reports []*protocol.Evidence) {
 
 // mergeImports suspends the import, since an absent disk may have import volumes of which no source has a trace.
 // It gives those of each reserved volume one state, with a revision above those of all earlier logs.
-func (p *planner) mergeImports() error {
-	p.cluster.ImportSettings = importphase.SuspendSettings(p.cluster.ImportSettings)
-	p.summary.MayLackParts = p.cluster.ImportSettings != nil
-	states := map[uint32]*protocol.ImportState{}
-	for _, found := range p.imports {
+func (p *planner) mergeImports(servers []*source) error {
+	states, bySource := map[uint32]*protocol.ImportState{}, map[uint32]*protocol.ImportState{}
+	for sourceID, found := range p.imports {
 		var ordered []*protocol.ImportState
 		for _, id := range slices.Sorted(maps.Keys(found)) {
 			ordered = append(ordered, found[id])
 		}
 		merged := mergeImportStates(ordered)
 		merged.Revision = max(merged.Revision, uint64(p.recoveryCount)*protocol.EpochsPerRecovery)
+		bySource[sourceID] = merged
 		for id, state := range found {
 			if !state.IsArchive {
 				states[id] = merged
 			}
 		}
 	}
+	isUntranslated := func(missed *protocol.ImportState) bool {
+		return missed.HasUntranslatedTombstones(bySource[missed.Source])
+	}
+	p.cluster.ImportSettings = importphase.SuspendSettings(p.cluster.ImportSettings)
+	if slices.ContainsFunc(servers, func(server *source) bool { return slices.ContainsFunc(server.MissedImports, isUntranslated) }) {
+		p.cluster.ImportSettings = importphase.SuspendCutovers(p.cluster.ImportSettings)
+	}
+	p.summary.MayLackParts = p.cluster.ImportSettings != nil
 	// The records may grow, so they are split into pages again.
 	pages := p.pages
 	p.pages = nil

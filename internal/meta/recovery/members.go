@@ -73,8 +73,32 @@ func (v *MergedVolume) countInitialReplicas() int {
 // hasEveryDisk reports whether the disk of each replica that the volume has ever had gave evidence.
 func (v *MergedVolume) hasEveryDisk() bool { return v.absentCount == 0 && v.hasEveryFormerDisk() }
 
-func (v *MergedVolume) hasEveryFormerDisk() bool {
-	return len(v.Replicas)+len(v.formerDisks) >= int((v.NextReplica-1)%skippedReplicaCount)
+func (v *MergedVolume) hasEveryFormerDisk() bool { return v.countAbsentFormerDisks() <= 0 }
+
+// countAbsentFormerDisks is an upper bound: a move that was rolled back at once uses a replica id, and leaves no catalog entry.
+func (v *MergedVolume) countAbsentFormerDisks() int {
+	return int((v.NextReplica-1)%skippedReplicaCount) - len(v.Replicas) - len(v.formerDisks)
+}
+
+// lacksWitness reports whether an absent disk may have a file of which no source has a trace.
+func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
+	// Only the initial replicas take uploads.
+	absentVoterCount := min(v.countAbsentFormerDisks(), replicaset.VoterCount-v.countInitialReplicas())
+	switch {
+	case v.hasFinalCommits:
+		return false
+	case v.absentCount > 0:
+		return true
+	case v.hasEveryFormerDisk():
+		return false
+	case !evidence.HasEveryServer, v.MayLackFiles && evidence.HasDeclaredLoss: // A declaration makes the sources forget the absent disks.
+		return true
+	case v.IsWaived:
+		return false
+	case v.hasSavedKeys: // It lacks a file whose commit the log has lost.
+		return v.KeepsUncommitted && replicaset.HasUploadQuorum(absentVoterCount)
+	}
+	return absentVoterCount > 0
 }
 
 // reinstateUnlistedReplicas makes a member of each added replica that has a file which no member stores.

@@ -21,11 +21,10 @@ import (
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
-		// Damage may have left no trace of a file on the present replicas, so only a metadata node's final list excuses a disk.
-		// A count of the former disks may fall short with all present, as after a move that was rolled back at once.
-		v.MayLackFiles = !v.hasFinalCommits && (v.absentCount > 0 || !evidence.HasEveryServer && !v.hasEveryFormerDisk())
+		v.MayLackFiles = v.lacksWitness(evidence)
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
+		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
 		v.renewMembers()
 	}
 	return v, err
@@ -73,6 +72,9 @@ type MergedVolume struct {
 	hasFinalFiles bool
 	// hasFinalCommits is set if that source was a metadata node, whose list no damage to a replica shortens.
 	hasFinalCommits bool
+	// saved is the union of Evidence.SavedKeys of the members' disks. hasSavedKeys is set if one had that list.
+	saved        bitmap.Bitmap
+	hasSavedKeys bool
 	// disputed has Volume.DisputedKeys of all evidence.
 	disputed bitmap.Bitmap
 	// hasVoidTombstone is set if any source has one.
@@ -127,6 +129,9 @@ func (v *MergedVolume) addEvidence(evidence *protocol.Evidence) {
 	isOnDisk := func(holder *member) bool { return holder.Disk == evidence.Disk }
 	if evidence.Disk != 0 && evidence.Volume != nil && !slices.ContainsFunc(v.members, isOnDisk) {
 		v.formerDisks[evidence.Disk] = true
+	} else if evidence.SavedKeys != nil {
+		v.saved.AddAll(evidence.SavedKeys.Bitmap)
+		v.hasSavedKeys = true
 	}
 	for _, pinned := range evidence.PinnedDigests {
 		v.addPin(pinned)

@@ -108,7 +108,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if p.summary.PartialVolumeCount > 0 {
 		p.cluster.Loss.AwaitedDisks = p.servers.listAbsentDisks()
 	}
-	if err := p.mergeImports(); err != nil {
+	if err := p.mergeImports(servers); err != nil {
 		return nil, err
 	}
 	return p.plan, p.cluster.WriteTo(p.plan)

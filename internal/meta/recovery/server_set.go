@@ -117,10 +117,11 @@ func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
 // addRememberedServers adds the absent servers of the newest list of sources, so the next rebuild knows them too.
 func (s *serverSet) addRememberedServers(sources []*source) {
 	var newest *protocol.ServerList
+	var unlisted []*protocol.ListedServer
 	for _, described := range sources {
-		newest = newest.SelectNewer(described.ServerList)
+		newest, unlisted = newest.SelectNewer(described.ServerList), append(unlisted, described.UnlistedServers...)
 	}
-	for _, server := range newest.GetServers() {
+	for _, server := range slices.Concat(newest.GetServers(), unlisted) {
 		s.findServerID(&protocol.VolumeMember{Disk: server.Disk, Location: &protocol.Location{Address: server.Address}})
 	}
 }

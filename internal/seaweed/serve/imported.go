@@ -24,7 +24,7 @@ import (
 type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
-	SuspendImport(ctx context.Context) error
+	SuspendImport(ctx context.Context, suspendsCutovers bool) error
 	GetImportSettings() *protocol.ImportSettings
 }
 

@@ -91,8 +91,9 @@ func (c *fakeCluster) DeleteFile(context.Context, fileid.ID) (int64, error) {
 func (c *fakeCluster) GetLocalState(uint32) *protocol.ImportState { return c.state }
 func (c *fakeCluster) RequireLocal(context.Context, uint32) error { return nil }
 
-func (c *fakeCluster) SuspendImport(context.Context) error {
+func (c *fakeCluster) SuspendImport(_ context.Context, suspendsCutovers bool) error {
 	c.settings = importphase.SuspendSettings(c.settings)
+	c.settings.SuspendsCutovers = suspendsCutovers
 	return nil
 }
 
@@ -152,4 +153,14 @@ func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
 	requireCodes(rpc.Unavailable, 0)
 	c.settings.IsSuspended = false
 	requireCodes(rpc.NotFound, 0)
+}
+
+func TestTombstonesOfAnEarlierCutoverSuspendTheCurrentOne(t *testing.T) {
+	service, c := startService(t)
+	c.settings = new(protocol.ImportSettings)
+	require.NoError(t, service.SettleMissedState(t.Context(), &protocol.ImportState{MapFile: c.state.MapFile}))
+	require.False(t, c.settings.IsSuspended)
+	require.NoError(t, service.SettleMissedState(t.Context(), &protocol.ImportState{MapFile: 1}))
+	require.True(t, c.settings.IsSuspended)
+	require.True(t, c.settings.SuspendsCutovers)
 }

@@ -23,20 +23,21 @@ func (s *Service) SettleMissedState(ctx context.Context, missed *protocol.Import
 }
 
 // checkMissedCutover suspends the import, and fails, unless the metadata has a cutover.
-// It does not repeat the tombstones of missed, since they may be an importer's.
+// It does not repeat the tombstones of missed, since they may be an importer's. If they are for another map, the operator has to.
 func (s *Service) checkMissedCutover(ctx context.Context, missed *protocol.ImportState) error {
-	// A state with only tombstones has no MapVersion.
-	if !missed.IsSwitched && (missed.MapFile == 0 || missed.MapVersion != 0) {
+	if !missed.IsSwitched && !missed.HasOnlyTombstones() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
 	switch _, current, err := s.lookUpVolume(ctx, fileid.Needle{Volume: missed.Source}, 0); {
+	case err == nil && missed.HasUntranslatedTombstones(current.State):
+		return s.metadata.SuspendImport(ctx, true)
 	case err != nil || current.State.GetIsSwitched():
 		return err
 	case current.Settings.GetIsSuspended():
 		return errCutoverMissed
 	default:
-		return errors.Join(errCutoverMissed, s.metadata.SuspendImport(ctx))
+		return errors.Join(errCutoverMissed, s.metadata.SuspendImport(ctx, false))
 	}
 }

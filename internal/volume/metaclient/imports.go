@@ -22,7 +22,7 @@ func (s *Session) GetImportSettings() *protocol.ImportSettings {
 }
 
 // SuspendImport suspends the import of the cluster. It tries each metadata node once.
-func (s *Session) SuspendImport(ctx context.Context) error {
-	_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, &protocol.ConfigureImportsRequest{IsSuspended: new(true)})
+func (s *Session) SuspendImport(ctx context.Context, suspendsCutovers bool) error {
+	_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, &protocol.ConfigureImportsRequest{IsSuspended: new(true), SuspendsCutovers: suspendsCutovers})
 	return err
 }

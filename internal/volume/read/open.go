@@ -27,7 +27,7 @@ func (r Reader) OpenAfter(ctx context.Context, key uint32, barrier *metaclient.B
 		}
 		return nil, replica.NewNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
-	if err := r.CheckAnonymousDrop(); err != nil {
+	if err := r.CheckUndropped(ctx); err != nil {
 		return nil, err
 	}
 	r.AddOpenCount(key, 1)
@@ -119,7 +119,7 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 		}
 	}
 	if f.local != nil {
-		if r.IsServedByMark(f.key, f.Info.Digest) || r.IsVerified(f.key, f.Info.Digest) {
+		if r.IsVerified(f.key, f.Info.Digest) {
 			return nil
 		} else if err := r.CheckReplaceable(f.key, f.Info.Digest); err != nil {
 			return err

@@ -44,7 +44,7 @@ func (r Reader) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest
 		}
 	}
 	if !request.AcceptsUnverified {
-		if err := r.excludeCollision(ctx, request.Key, request.KeyedDigest, request.Background); err != nil {
+		if err := r.excludeCollision(ctx, request.Key, request.KeyedDigest); err != nil {
 			return err
 		}
 	}
@@ -64,8 +64,7 @@ func (r Reader) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest
 	}
 	defer local.Close()
 	info := local.Info()
-	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.VerifyCopy(ctx, request.Key, info.Digest) &&
-		(request.Background || request.Length == 0 || !r.IsServedByMark(request.Key, info.Digest)) {
+	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.VerifyCopy(ctx, request.Key, info.Digest) {
 		return errUnverified
 	}
 	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {
@@ -111,12 +110,12 @@ func (s *Service) serveColocatedCopy(ctx context.Context, request *protocol.Read
 }
 
 // excludeCollision returns nil if a local copy that is opened after the call has the saved content or another digest.
-func (r Reader) excludeCollision(ctx context.Context, key uint32, savedKeyed []byte, isForRepair bool) error {
+func (r Reader) excludeCollision(ctx context.Context, key uint32, savedKeyed []byte) error {
 	if r.VerifyContent(key, savedKeyed); !r.MayHaveCollidingCopy(key) {
 		return nil
 	}
 	info, err := r.Store().Stat(key)
-	if err == nil && !r.VerifyCopy(ctx, key, info.Digest) && (isForRepair || !r.IsServedByMark(key, info.Digest)) {
+	if err == nil && !r.VerifyCopy(ctx, key, info.Digest) {
 		return errUnverified
 	}
 	return err

@@ -2,12 +2,15 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
 // Release 0.2.0 keeps no secret with a drop. If a disk that release 0.3.0 admitted after a missed rebuild has such a drop of a volume that was created on it,
@@ -20,7 +23,10 @@ func (r *Replica) hasAnonymousDrop() bool {
 	if !r.Volume().IsRebuilt() || !replicaset.IsInitial(r.id) {
 		return false
 	}
-	recorded := r.disk.catalog.GetVolume(r.volumeID)
+	return isAnonymousDrop(r.disk.catalog.GetVolume(r.volumeID))
+}
+
+func isAnonymousDrop(recorded *protocol.Volume) bool {
 	return recorded.IsDropped() && len(recorded.Secret) == 0
 }
 
@@ -39,6 +45,56 @@ func (m *Manager) recordAnonymousDrop(_ context.Context, witness *protocol.Volum
 		r.anonymousDropReporter.Store(witness.Replica)
 	}
 	return new(protocol.Empty), nil
+}
+
+// mayHaveAnonymousDrop reports whether hasAnonymousDrop can hold for some replica of the volume.
+func (r *Replica) mayHaveAnonymousDrop() bool {
+	volume := r.Volume()
+	return volume.IsRebuilt() && volume.FormatVersion() < version.Cluster3
+}
+
+// needsDropSearch reports whether a replica that has not been asked may have such a drop. The finalize asks every server.
+func (r *Replica) needsDropSearch() bool {
+	return r.mayHaveAnonymousDrop() && !r.hasSearchedDrops.Load() && r.manager.config.Version.Get() < version.Cluster4
+}
+
+// runDropSearch precedes the first read, by which time another replica may have stopped.
+func (r *Replica) runDropSearch() {
+	for isRunning := true; isRunning && !r.isClosed.Load() && r.needsDropSearch() && r.searchDrops(r.manager.ctx) != nil; {
+		isRunning = async.Sleep(r.manager.ctx, anonymousDropInterval)
+	}
+}
+
+// searchDrops reads the catalog entries of the other initial replicas.
+func (r *Replica) searchDrops(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
+	defer cancel()
+	for _, member := range r.Volume().Replicas {
+		if member.Id == r.id || !replicaset.IsInitial(member.Id) {
+			continue
+		}
+		address := member.Location.GetAddress()
+		response, _ := protocol.ListEvidence.Call(ctx, r.manager.config.Peers.Client(address), &protocol.ListEvidenceRequest{FirstVolume: r.volumeID, EndVolume: r.volumeID + 1})
+		index := slices.IndexFunc(response.GetEvidence(), func(evidence *protocol.Evidence) bool { return evidence.Disk == member.Disk })
+		if index < 0 { // Also after an error.
+			return rpc.Errorf(rpc.Unavailable, `a rebuild by an earlier release may have missed the drop of volume %d; start %s, or run "smalti admin recover --declare-loss"`, r.volumeID, address)
+		}
+		if isAnonymousDrop(response.Evidence[index].Volume) {
+			r.anonymousDropReporter.Store(member.Id)
+		}
+	}
+	r.hasSearchedDrops.Store(true)
+	return nil
+}
+
+// CheckUndropped is CheckAnonymousDrop for a read.
+func (r *Replica) CheckUndropped(ctx context.Context) error {
+	if r.needsDropSearch() {
+		if err := r.searchDrops(ctx); err != nil {
+			return err
+		}
+	}
+	return r.CheckAnonymousDrop()
 }
 
 // CheckAnonymousDrop fails while a replica with such a drop is a member of the volume.
@@ -70,7 +126,11 @@ func (m *Manager) addAnonymousDropBytes(statuses []*protocol.DiskStatus) {
 	}
 }
 
-func (m *Manager) checkAnonymousDrops(context.Context, *protocol.Empty) (*protocol.Empty, error) {
+func (m *Manager) checkAnonymousDrops(ctx context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
+	// A replica that has just opened has yet to receive a report.
+	if slices.ContainsFunc(m.ListReplicas(), (*Replica).mayHaveAnonymousDrop) && !async.Sleep(ctx, 2*anonymousDropInterval) {
+		return nil, ctx.Err()
+	}
 	for _, r := range m.ListReplicas() {
 		if err := r.CheckAnonymousDrop(); err != nil && r.store.GetStats().FileCount > 0 {
 			return nil, rpc.Errorf(rpc.Conflict, "%v", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -117,6 +118,9 @@ func (m *Manager) LoadFileStates(ctx context.Context, d *Disk, id storage.Replic
 		}
 	}
 	(*bitmap.Bitmap)(&states.Deleted).AddAll(missed)
+	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && !states.Volume.MayLackFiles && m.config.Version.Get() >= version.Cluster4 {
+		d.catalog.SetSavedKeys(id.Volume, states.Committed, states.Deleted)
+	}
 	return states, nil
 }
 

@@ -64,11 +64,16 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 			source.Positions = append(source.Positions, d.getPosition())
 		}
 		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
-		servers, err := d.catalog.ReadServerList()
+		servers, unlisted, err := d.catalog.ReadServerList()
 		if err != nil {
 			return nil, rpc.Errorf(rpc.Unavailable, "read the server list in %s: %w", d.Directory(), err)
 		}
-		source.ServerList = source.ServerList.SelectNewer(servers)
+		source.ServerList, source.UnlistedServers = source.ServerList.SelectNewer(servers), append(source.UnlistedServers, unlisted...)
+		for _, states := range d.catalog.ListMissedImports() {
+			for _, state := range states {
+				source.MissedImports = append(source.MissedImports, state.CloneWithoutDeletes())
+			}
+		}
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
 	}
 	return source, nil
@@ -132,7 +137,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
-	evidence.Disk, evidence.RecoveryCount = volume.disk.ID(), volume.entry.GetRecoveryCount()
+	evidence.Disk, evidence.RecoveryCount, evidence.SavedKeys = volume.disk.ID(), volume.entry.GetRecoveryCount(), volume.entry.GetSavedKeys()
 	if evidence.Volume.GetEpoch() == 0 {
 		evidence.Volume = nil // Damage has left only tombstones.
 	}

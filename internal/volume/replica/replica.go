@@ -43,6 +43,7 @@ type Replica struct {
 	pendingCommitCount  atomic.Int32
 	// anonymousDropReporter is the id of a replica for which hasAnonymousDrop is true, or 0.
 	anonymousDropReporter atomic.Uint32
+	hasSearchedDrops      atomic.Bool
 
 	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
 	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
@@ -93,8 +94,6 @@ type Replica struct {
 	unmarked bitmap.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
 	unchecked bitmap.Bitmap
-	// differing has the keys of which a comparison has found another content.
-	differing bitmap.Bitmap
 	// uncompared has the held keys for which needsComparison was true when they were loaded.
 	uncompared  bitmap.Bitmap
 	comparisons singleflight.Group
@@ -114,6 +113,8 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *Disk, store *stora
 	if replica.hasAnonymousDrop() {
 		replica.anonymousDropReporter.Store(replica.id)
 		manager.workers.Go(replica.runAnonymousDropReports)
+	} else if replica.needsDropSearch() {
+		manager.workers.Go(replica.runDropSearch)
 	}
 	return replica
 }

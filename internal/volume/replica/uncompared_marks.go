@@ -11,7 +11,7 @@ import (
 )
 
 // Release 0.3.0 marked the copies in earlier volumes from their held bits alone. So marked copies are compared too, until the
-// catalog records that all were. Meanwhile such a copy is served unless a holder differs, but is no source of a repair.
+// catalog records that all were. Meanwhile such a copy counts as unmarked.
 
 // hasTrustedMarks reports whether a mark proves its copy.
 func (r *Replica) hasTrustedMarks() bool {
@@ -24,14 +24,6 @@ func (r *Replica) hasUncomparedMark(key uint32, digest storage.Digest) bool {
 	defer r.mutex.RUnlock()
 	return r.isLoaded && r.uncompared.Contains(key) && !r.verified.Contains(key) && r.pinned[key] == nil &&
 		r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(digest[:])
-}
-
-// IsServedByMark follows a lookup of key, which attempts the comparison.
-func (r *Replica) IsServedByMark(key uint32, digest storage.Digest) bool {
-	r.mutex.RLock()
-	differs := r.differing.Contains(key)
-	r.mutex.RUnlock()
-	return !differs && r.hasUncomparedMark(key, digest)
 }
 
 // CheckReplaceable fails if a server of release 0.3.0, which trusts its marks, could overrule the marked local copy.

@@ -94,7 +94,7 @@ func (r *Replica) compareWithHolders(ctx context.Context, key uint32, holders []
 	others := slices.DeleteFunc(slices.Clone(holders), func(holder *protocol.VolumeMember) bool {
 		return holder.Id == r.id || r.Volume().FindMember(holder.Id).GetIsWaived()
 	})
-	if !isCopyProven(r.askHolders(ctx, key, local, others, isBackground), r.Volume().IsWaived || r.IsServedByMark(key, local.Digest())) ||
+	if !isCopyProven(r.askHolders(ctx, key, local, others, isBackground), r.Volume().IsWaived) ||
 		r.GetPinned(key) != nil || r.ContradictsMark(key, local.Digest()) {
 		return false
 	}
@@ -144,8 +144,5 @@ func (r *Replica) askHolder(ctx context.Context, key uint32, local copystate.Con
 	case bytes.Equal(local, slices.Concat(response.Digest, response.KeyedDigest)):
 		return holderEquals
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.differing.Add(key)
 	return holderDiffers
 }

@@ -51,12 +51,24 @@ func TestCopyThatRelease030MarkedIsNotServedIfItDiffers(t *testing.T) {
 
 func TestFileThatRelease030MarkedIsServedWithOneHolderStopped(t *testing.T) {
 	forEachEarlyFormat(t, func(c *testCluster, saved, _ []byte) {
-		ids := []fileid.ID{c.plantMarkedByRelease030(saved, saved, saved), c.plantMarkedByRelease030(saved, saved)}
+		id := c.plantMarkedByRelease030(saved, saved, saved)
 		c.b.stop()
-		for _, id := range ids {
-			c.a.get(id).expectContent(saved)
-			c.c.get(id).expectContent(saved)
+		c.a.get(id).expectContent(saved)
+		c.c.get(id).expectContent(saved)
+	})
+}
+
+// The running holder cannot tell the two files apart.
+func TestCopyThatRelease030MarkedWaitsForAnotherHolder(t *testing.T) {
+	forEachEarlyFormat(t, func(c *testCluster, saved, wrong []byte) {
+		intactID, wrongID := c.plantMarkedByRelease030(saved, saved), c.plantMarkedByRelease030(wrong, saved)
+		c.b.stop()
+		for _, id := range []fileid.ID{intactID, wrongID} {
+			c.a.get(id).expect(http.StatusServiceUnavailable, "")
+			c.c.get(id).expect(http.StatusServiceUnavailable, "")
 		}
+		c.b.start()
+		c.b.get(intactID).expectContent(saved)
 	})
 }
 

@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// SetSavedKeys sets Entry.SavedKeys of a sealed volume that the catalog has. Later deletes cause no write. It needs cluster version 4.
+func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap) {
+	live := committed.Subtract(deleted)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[volume]
+	if entry == nil || entry.Volume.IsDropped() {
+		return
+	}
+	recorded := bitmap.Bitmap(entry.SavedKeys.GetBitmap())
+	if entry.SavedKeys == nil || live.Subtract(recorded).Count() > 0 || recorded.Subtract(committed).Subtract(deleted).Count() > 0 {
+		entry.SavedKeys, c.unsynced[volume] = &protocol.KeySet{Bitmap: live}, true
+	}
+}
