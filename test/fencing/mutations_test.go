@@ -33,13 +33,13 @@ var mutations = []struct {
 		newEdit("meta/metadata/transition_registration.go", "disk.DivergenceSlot = t.slot", ""),
 	}},
 	{"an outdated disk votes with an unproven copy", twoContents, []overlay.Edit{
-		newEdit("volume/replica/vote.go", "case !r.isDiverged || r.verified.Contains(key):", "case true:"),
+		newEdit("volume/copystate/class.go", "switch class := t.Classify(key); {", "switch class := t.Classify(key); { case !class.IsDeleted && !volume.IsSealed: return true;"),
 	}},
 	{"a refused commit reports the state of its file", twoContents, []overlay.Edit{
 		newEdit("meta/metaserver/commit.go", "isSuperseded && state != metadata.Deleted", "isSuperseded && state == metadata.NotSaved"),
 	}},
 	{"a restored replica votes again for a committed key", twoContents, []overlay.Edit{
-		newEdit("volume/replica/vote.go", "r.verified.Contains(key) || key < keyFloor", "false && key < keyFloor"),
+		newEdit("volume/copystate/class.go", "&& !mayHaveVoted", "&& (true || mayHaveVoted)"),
 	}},
 }
 

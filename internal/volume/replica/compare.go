@@ -6,6 +6,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copies"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 // This file decides whether two contents are the same. Under a weak digest scheme, that takes reading them.
@@ -51,7 +52,7 @@ func (r *Replica) MayHaveCollidingCopy(key uint32) bool {
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return !r.verified.Contains(key)
+	return r.states.Classify(key).Proof != copystate.Verified
 }
 
 // VerifyContent marks key as verified if the local copy has savedKeyed, the keyed digest of the saved content, which may be empty.

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
@@ -17,24 +20,34 @@ import (
 // After a restart of a majority of the metadata nodes or a rebuild, the log may lack commands that only other
 // replicas have seen. A replica serves again once enough have confirmed the volume; see package readstate.
 
+// confirmation has a replica's progress after those restarts. The counts are written under Replica.mutex.
+type confirmation struct {
+	// restartCount is that of protocol.ReplicaStatus. The replica has the tombstones that
+	// the others repeated after the restart with confirmedRestartCount.
+	restartCount, confirmedRestartCount atomic.Uint32
+	// interruptedRestartCount is that of the last restart after which ListInterruptedUploads has read all keys.
+	interruptedRestartCount uint32
+	calls                   singleflight.Group
+}
+
 // recordRestartCountsLocked follows the addition of states, for which LoadFileStates has repeated the deletes.
 func (r *Replica) recordRestartCountsLocked(states *protocol.GetFileStatesResponse) {
-	if states.RestartCount > r.restartCount.Load() {
+	if states.RestartCount > r.confirmation.restartCount.Load() {
 		if states.ConfirmedRestartCount < states.RestartCount && acceptsRepeats(states.Volume) {
-			r.sawUpload.Store(true) // This confirmation permits the seal, which must follow the repeated uploads.
+			r.status.sawUpload.Store(true) // This confirmation permits the seal, which must follow the repeated uploads.
 		}
-		r.restartCount.Store(states.RestartCount)
+		r.confirmation.restartCount.Store(states.RestartCount)
 	}
 	r.raiseConfirmedCountLocked(states.ConfirmedRestartCount)
 }
 
 func (r *Replica) raiseConfirmedCountLocked(restartCount uint32) {
-	r.confirmedRestartCount.Store(max(r.confirmedRestartCount.Load(), restartCount))
+	r.confirmation.confirmedRestartCount.Store(max(r.confirmation.confirmedRestartCount.Load(), restartCount))
 }
 
 // IsConfirmed reports whether WaitUntilConfirmed would not wait.
 func (r *Replica) IsConfirmed() bool {
-	return r.confirmedRestartCount.Load() >= r.manager.session.GetRestartCount()
+	return r.confirmation.confirmedRestartCount.Load() >= r.manager.session.GetRestartCount()
 }
 
 // WaitUntilConfirmed returns nil once IsDeleted includes the deletes from before the last restart that the session knows of.
@@ -43,7 +56,7 @@ func (r *Replica) WaitUntilConfirmed(ctx context.Context, deadline time.Time) er
 		return nil
 	}
 	restartCount := r.manager.session.GetRestartCount()
-	results := r.confirmations.DoChan(strconv.Itoa(int(restartCount)), func() (any, error) { return nil, r.confirmVolume(restartCount) })
+	results := r.confirmation.calls.DoChan(strconv.Itoa(int(restartCount)), func() (any, error) { return nil, r.confirmVolume(restartCount) })
 	select {
 	case result := <-results:
 		return result.Err
@@ -117,7 +130,7 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 		return new(protocol.ConfirmResponse), nil
 	}
 	r := m.Get(request.Volume)
-	if r == nil || r.id != request.Replica || !r.WaitUntilLoaded(ctx) || r.restartCount.Load() < request.RestartCount {
+	if r == nil || r.id != request.Replica || !r.WaitUntilLoaded(ctx) || r.confirmation.restartCount.Load() < request.RestartCount {
 		return nil, rpc.Errorf(rpc.Unavailable, "replica %d of volume %d has not loaded its file states", request.Replica, request.Volume)
 	}
 	if request.Key == nil {
@@ -138,7 +151,7 @@ func (m *Manager) isEmptyLearner(volumeID, replicaID uint32) bool {
 // describeUncommitted returns the replica's readstate.Evidence for a key without a commit.
 func (r *Replica) describeUncommitted(key uint32) *protocol.ConfirmResponse {
 	r.mutex.RLock()
-	isCommitted := r.acknowledged.Contains(key) || r.verified.Contains(key)
+	isCommitted := r.states.Classify(key).IsSeenSaved
 	r.mutex.RUnlock()
 	if isCommitted || r.disk.catalog.GetMark(r.volumeID, key) != 0 {
 		return &protocol.ConfirmResponse{MayBeSaved: true}

@@ -188,11 +188,11 @@ func (m *Manager) getProvenance(volume diskVolume, replicaID uint32) protocol.Pr
 func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.StoredReplica) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for key, pinned := range r.pinned {
+	for key, pinned := range r.states.Pins() {
 		evidence.PinnedDigests = append(evidence.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: pinned})
 	}
 	if !described.IsVerified {
-		described.VerifiedKeys = slices.Clone(r.verified)
+		described.VerifiedKeys = slices.Clone(r.states.VerifiedKeys())
 	}
 }
 

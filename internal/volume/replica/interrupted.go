@@ -30,7 +30,7 @@ func (r *Replica) MayHaveLostCommits() bool {
 func (r *Replica) HasListedInterruptedUploads() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.interruptedRestartCount >= r.manager.session.GetRestartCount()
+	return r.confirmation.interruptedRestartCount >= r.manager.session.GetRestartCount()
 }
 
 // ListInterruptedUploads returns the uncommitted keys that may have got 201: those that this replica has seen saved, those of which
@@ -72,7 +72,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted bitma
 		}
 		if localErr == nil && (r.WasVerified(key) || r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(local) ||
 			slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool {
-				return hasSameContent(member) && !r.isOpenSinceCreation.Load()
+				return hasSameContent(member) && !r.origin.isOpenSinceCreation.Load()
 			}) ||
 			peerErr != nil && states.RestartCount > 0) {
 			interrupted.Add(key)
@@ -81,7 +81,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted bitma
 	if readErr == nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.interruptedRestartCount = states.RestartCount
+		r.confirmation.interruptedRestartCount = states.RestartCount
 	}
 	return interrupted, cmp.Or(readErr, peerErr)
 }

@@ -2,16 +2,11 @@ package replica
 
 import (
 	"sync"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
-	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
-
-// uploadLinger is how long a replica reports an upload after it has ended.
-const uploadLinger = 2 * time.Second
 
 // placement is a replica that the metadata places on this server, and that has no storage.
 type placement struct {
@@ -25,35 +20,6 @@ type placement struct {
 	volume *protocol.Volume
 	// mayLackFiles is set if the replica may have missed uploads, or lost them with its disk.
 	mayLackFiles bool
-}
-
-// DescribeReplicas implements session.Inventory.
-func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
-	m.refreshDisks()
-	replicas, now := m.ListReplicas(), time.Now()
-	statuses := make([]metaclient.ReplicaStatus, len(replicas))
-	for index, r := range replicas {
-		restartCount := r.restartCount.Load() // Before the announcement that precedes its change.
-		if current := m.session.GetRestartCount(); max(restartCount, r.hintedRestartCount) < current {
-			r.hintedRestartCount = current
-			r.SetRepairHint() // The comparison loads the states.
-		}
-		if r.sawAnnouncement.Swap(false) {
-			r.announcedUntil = now.Add(protocol.UploadAnnouncementLifetime)
-		}
-		if r.sawUpload.Swap(false) || r.uploadCount.Load() > 0 || now.Before(r.announcedUntil) {
-			r.uploadingUntil = now.Add(uploadLinger)
-		}
-		stats := r.store.GetStats()
-		statuses[index] = metaclient.ReplicaStatus{
-			Volume: r.volumeID, Replica: r.id,
-			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
-			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.GetMissingCount(),
-			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
-			CompactionFailed: r.compactionFailed.Load(),
-		}
-	}
-	return statuses
 }
 
 // ListStoredVolumes implements session.Inventory.
@@ -125,7 +91,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 		for _, member := range current.Volume().Replicas {
 			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.MatchesCatalog(d, volume) {
 				id := storage.ReplicaID{Volume: volume.Id, Replica: member.Id}
-				if !current.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
+				if !current.origin.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
 					d.observedRetirements.Store(id, nil)
 				}
 				d.retireLocked(id)
@@ -172,10 +138,10 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	switch {
 	case hasStorage:
 		replica := newReplica(m, volume, d, d.stores[id])
-		replica.isOriginal.Store(isOriginal)
-		replica.isOpenSinceCreation.Store(isOriginal)
-		replica.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.isDiverged || isOriginal
-		replica.mayBeReinstated = volume.IsRebuilt() &&
+		replica.origin.isOriginal.Store(isOriginal)
+		replica.origin.isOpenSinceCreation.Store(isOriginal)
+		replica.origin.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.states.IsDiverged() || isOriginal
+		replica.origin.mayBeReinstated = volume.IsRebuilt() &&
 			volume.ReplicaSet().FindSuccessor(id.Replica) >= 0
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.

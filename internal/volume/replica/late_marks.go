@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 const (
@@ -42,7 +43,7 @@ func (m *Manager) runLateMarks(ctx context.Context, d *Disk) {
 // compareQueuedCopies leaves the copies that it cannot prove to the repair, which reports them as missing meanwhile.
 func (r *Replica) compareQueuedCopies(ctx context.Context) {
 	r.mutex.RLock()
-	keys := r.uncompared.Subtract(r.verified).Subtract(r.deleted).Subtract(r.unproven)
+	keys := r.states.ListUncompared().Subtract(r.states.ListUnproven())
 	r.mutex.RUnlock()
 	if keys.Count() == 0 {
 		return
@@ -62,7 +63,7 @@ func (r *Replica) compareQueuedCopies(ctx context.Context) {
 		holders := slices.DeleteFunc(slices.Clone(members), func(member *protocol.VolumeMember) bool { return !heldKeys[member.Id].Contains(key) })
 		if !r.WasVerified(key) && !r.IsDeleted(key) && !r.compareWithHolders(ctx, key, holders, true) {
 			r.mutex.Lock()
-			r.unproven.Add(key)
+			r.states.Apply(copystate.ComparisonFailed{Key: key})
 			r.mutex.Unlock()
 			r.SetRepairHint()
 		}

@@ -51,7 +51,7 @@ type lineageRecord struct {
 	FullCatalogGeneration uint64 `json:"full_catalog_generation,omitempty"`
 	// IsOutdated is set if another copy of the disk has been in use under the last of Generations.
 	IsOutdated bool `json:"is_outdated,omitempty"`
-	// ClosedVolumes are those with Replica.hasLinearHistory when the last of Generations shut down.
+	// ClosedVolumes are those with origin.hasLinearHistory when the last of Generations shut down.
 	ClosedVolumes []uint32 `json:"closed_volumes,omitempty"`
 }
 

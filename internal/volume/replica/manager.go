@@ -3,8 +3,16 @@
 //
 // A local copy is not proof that a file is saved: it may be left from an
 // abandoned upload, hold content that lost to another, or be deleted. A copy is
-// served only if it is verified, which means known to be the committed content,
-// and only after a barrier: a Sync call that started after the read arrived.
+// served only if package copystate has verified it. Packages read, repair,
+// deletion and reclaim build on this one.
+//
+// Locks are taken in this order, and none is held during disk or network I/O:
+//
+//  1. Manager.mutex
+//  2. Replica.mutex
+//  3. One of the leaves: the mutexes of admission, lineage, missedKeys, openFileShard,
+//     readFaultSet, reportQueue, syncQueue and UncommittedSet
+//  4. The locks of packages catalog and storage
 package replica
 
 import (

@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 // A commit has no digest, so a replica that learns that its copy is the committed content records a catalog.Mark. The
@@ -30,6 +31,14 @@ const (
 	MaxComparisonDelay   = time.Second
 )
 
+// pendingMarks has the work on a replica's marks that is not done yet.
+type pendingMarks struct {
+	// votes has the marks of the uploads that await their commit.
+	votes map[uint32]catalog.Mark
+	// unmarked has the verified keys that await a mark, and unchecked the held keys whose marks an earlier process recorded.
+	unmarked, unchecked bitmap.Bitmap
+}
+
 // HasMarks reports whether the replicas of the volume have recorded marks since its creation.
 func (r *Replica) HasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
@@ -43,11 +52,11 @@ func (r *Replica) NeedsMarks() bool {
 func (r *Replica) recordVote(key uint32, digest storage.Digest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.votes == nil {
-		r.votes = map[uint32]catalog.Mark{}
+	if r.marks.votes == nil {
+		r.marks.votes = map[uint32]catalog.Mark{}
 	}
-	if !r.verified.Contains(key) {
-		r.votes[key] = catalog.ComputeMark(digest[:])
+	if r.states.Classify(key).Proof != copystate.Verified {
+		r.marks.votes[key] = catalog.ComputeMark(digest[:])
 	}
 }
 
@@ -55,13 +64,13 @@ func (r *Replica) recordVote(key uint32, digest storage.Digest) {
 func (r *Replica) markVote(key uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if mark, hasVoted := r.votes[key]; hasVoted {
+	if mark, hasVoted := r.marks.votes[key]; hasVoted {
 		r.setMark(key, mark)
-		delete(r.votes, key)
+		delete(r.marks.votes, key)
 	} else {
 		r.queueMarkLocked(key)
 	}
-	r.verified.Add(key)
+	r.states.Apply(copystate.Proved{Key: key})
 }
 
 func (r *Replica) setMark(key uint32, mark catalog.Mark) {
@@ -72,33 +81,35 @@ func (r *Replica) setMark(key uint32, mark catalog.Mark) {
 // queueMarkLocked has runMarkReads mark the copy of a verified key.
 func (r *Replica) queueMarkLocked(key uint32) {
 	if r.NeedsMarks() || !r.HasMarks() {
-		r.unmarked.Add(key)
+		r.marks.unmarked.Add(key)
 		r.disk.wakeMarkReads.Notify()
 	}
 }
 
 // queueMissingMarksLocked precedes the addition of held to the verified keys. A crash may have taken their marks.
-func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) {
+// It returns copystate.Loaded.Uncompared.
+func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) (uncompared bitmap.Bitmap) {
 	if !r.NeedsMarks() && r.HasMarks() {
-		return
+		return nil
 	}
-	for key := range held.Subtract(r.verified).Subtract(r.deleted).Keys() {
+	for key := range r.states.ListUndecided(held).Keys() {
 		switch {
 		case r.needsComparison(key):
-			r.uncompared.Add(key)
+			uncompared.Add(key)
 		case r.disk.catalog.GetMark(r.volumeID, key) != 0:
-			r.unchecked.Add(key)
+			r.marks.unchecked.Add(key)
 		default:
 			r.queueMarkLocked(key)
 		}
 	}
+	return uncompared
 }
 
 // StoreVerification keeps the marks of a replica without a linear history. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 // Unless isIndexDurable is set, it also keeps them as the only evidence of a key whose record header is damaged later.
 func (r *Replica) StoreVerification(isIndexDurable bool) {
-	if r.NeedsMarks() && (!r.hasLinearHistory || !r.HasMarks() || !isIndexDurable) {
+	if r.NeedsMarks() && (!r.origin.hasLinearHistory || !r.HasMarks() || !isIndexDurable) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
@@ -110,7 +121,7 @@ func (m *Manager) RecordShutdown() {
 	for _, d := range m.ListLoadedDisks() {
 		var volumes []uint32
 		for _, r := range m.ListReplicas() {
-			if r.disk == d && r.hasLinearHistory && r.HasMarks() && r.NeedsMarks() {
+			if r.disk == d && r.origin.hasLinearHistory && r.HasMarks() && r.NeedsMarks() {
 				volumes = append(volumes, r.volumeID)
 			}
 		}
@@ -159,7 +170,7 @@ func (r *Replica) verifyByMark(key uint32, record *protocol.FileRecord) {
 	if local, err := r.store.Stat(key); err == nil && !r.ContradictsMark(key, local.Digest) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.verified.Add(key)
+		r.states.Apply(copystate.Proved{Key: key})
 	}
 }
 
@@ -214,8 +225,8 @@ func (m *Manager) runMarkReads(ctx context.Context, d *Disk) {
 
 func (r *Replica) markQueuedCopies(ctx context.Context) {
 	r.mutex.Lock()
-	keys := r.unmarked
-	r.unmarked = nil
+	keys := r.marks.unmarked
+	r.marks.unmarked = nil
 	r.mutex.Unlock()
 	_ = r.VisitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
 		local, err := r.store.Stat(key)
@@ -233,5 +244,5 @@ func (r *Replica) markQueuedCopies(ctx context.Context) {
 func (r *Replica) ListUncheckedMarks() bitmap.Bitmap {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.unchecked.Subtract(r.deleted)
+	return r.marks.unchecked.Subtract(r.states.DeletedKeys())
 }

@@ -112,7 +112,7 @@ func (r *Replica) PrepareTombstones(keys []uint32) error {
 func (r *Replica) canStoreTombstones(keys []uint32) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return retention.CanErase(retention.Evidence{Keys: keys, Deleted: r.deleted})
+	return retention.CanErase(retention.Evidence{Keys: keys, Deleted: r.states.DeletedKeys()})
 }
 
 // findOpenReplica returns a replica, which may be closed, that has an open file that matches; or nil.

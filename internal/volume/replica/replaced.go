@@ -7,8 +7,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copies"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 // Release 0.2.0 left a replaced record valid, so an index that is rebuilt from a damaged log can refer to it again. A rebuild
@@ -50,10 +50,7 @@ func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (u
 			continue
 		}
 		r.mutex.Lock()
-		if r.replacements == nil {
-			r.replacements = map[uint32]storage.Digest{}
-		}
-		r.replacements[key] = local.Digest()
+		r.states.Apply(copystate.Replaced{Key: key, Digest: local.Digest()})
 		r.mutex.Unlock()
 	}
 	return unproven

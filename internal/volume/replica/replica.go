@@ -5,15 +5,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
@@ -30,81 +27,33 @@ type Replica struct {
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk loses its grant. From
 	// then on it gets no tombstones, so its states are stale.
-	isClosed            atomic.Bool
-	isComparedAfterSeal atomic.Bool
-	isMoveSynced        atomic.Bool
-	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
-	hasLinearHistory bool
-	// mayBeReinstated is set if a recovery may have made the replica the source of a move that had already ended.
-	mayBeReinstated bool
-	// isOpenSinceCreation is the initial isOriginal, which no vote clears.
-	isOpenSinceCreation atomic.Bool
-	isOriginal          atomic.Bool
-	pendingCommitCount  atomic.Int32
+	isClosed atomic.Bool
+	// isMoveSynced is set once a learner may acknowledge deletes.
+	isMoveSynced atomic.Bool
 	// anonymousDropReporter is the id of a replica for which hasAnonymousDrop is true, or 0.
 	anonymousDropReporter atomic.Uint32
 	hasSearchedDrops      atomic.Bool
 
-	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
-	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
-	restartCount, confirmedRestartCount atomic.Uint32
-	confirmations                       singleflight.Group
+	origin        origin
+	confirmation  confirmation
+	status        reportedStatus
+	hasRepairHint atomic.Bool
+	missed        missedKeys
+	unreported    []uint32 // Guarded by the mutex of Manager.reports.
+	comparisons   singleflight.Group
 
-	uploadCount     atomic.Int32
-	sawUpload       atomic.Bool
-	sawAnnouncement atomic.Bool
-	hasRepairHint   atomic.Bool
-	missingCount    atomic.Uint32
-	missed          missedKeys
-	finishedGrant   atomic.Uint64
-	// compactionFailed is stored before finishedGrant, and loaded after it.
-	compactionFailed atomic.Bool
-	unreported       []uint32 // Guarded by the mutex of Manager.reports.
-	// Only DescribeReplicas uses these.
-	uploadingUntil, announcedUntil time.Time
-	hintedRestartCount             uint32
-
-	// The sets hold facts that never change, so they only grow.
-	mutex   sync.RWMutex
-	deleted bitmap.Bitmap
-	// verified has the saved files whose local copy, if there is one, has the
-	// committed content, unless it contradicts pinned.
-	verified bitmap.Bitmap
-	// acknowledged has the keys that this replica has committed as a coordinator.
-	acknowledged bitmap.Bitmap
-	// pinned has the committed digests of files for which some replica had other content.
-	pinned map[uint32]copystate.ContentID
-	// replacements has the digests that checkReplacedCopies has accepted.
-	replacements map[uint32]storage.Digest
-	// isLoaded is set while the sets include a GetFileStates response and every change since.
-	isLoaded bool
-	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
-	wasLoaded bool
-	// committedEarlier has the committed keys of that response, if hasFencedEarlierVotes.
-	committedEarlier bitmap.Bitmap
-	// While isDiverged is set, the held bits of that response are in unproven; see lineage. It also has the keys that compareQueuedCopies could not prove.
-	isDiverged bool
-	unproven   bitmap.Bitmap
-	// resetCount grows when the feed skips changes, which invalidates the loads in flight.
-	resetCount uint64
+	// mutex guards the remaining fields.
+	mutex  sync.RWMutex
+	states copystate.Table
+	marks  pendingMarks
 	// loading is closed when the load that reads wait for ends.
 	loading chan struct{}
-	// votes has the marks of the uploads that await their commit, and unmarked the verified keys that await a mark.
-	votes    map[uint32]catalog.Mark
-	unmarked bitmap.Bitmap
-	// unchecked has the held keys whose marks an earlier process recorded.
-	unchecked bitmap.Bitmap
-	// uncompared has the held keys for which needsComparison was true when they were loaded.
-	uncompared  bitmap.Bitmap
-	comparisons singleflight.Group
-	// interruptedRestartCount is that of the last restart after which ListInterruptedUploads has read all keys.
-	interruptedRestartCount uint32
 }
 
 func newReplica(manager *Manager, volume *protocol.Volume, d *Disk, store *storage.ReplicaStore) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
-		token: d.grant.Token, isDiverged: d.lineage.isDiverged(volume.Id),
+		token: d.grant.Token, states: copystate.NewTable(d.lineage.isDiverged(volume.Id)),
 		signer: fileid.NewSigner(volume.Id, volume.Secret), disk: d, store: store,
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
@@ -140,16 +89,6 @@ func (r *Replica) Volume() *protocol.Volume { return r.volume.Load() }
 // IsIssued reports whether the metadata tier issued id for this volume.
 func (r *Replica) IsIssued(id fileid.ID) bool { return r.signer.Verify(id) }
 
-// SetMissingCount sets the count of saved files without an intact copy that heartbeats report.
-func (r *Replica) SetMissingCount(count uint32) { r.missingCount.Store(count) }
-
-// FinishCompaction reports that the replica has used or given up a compaction grant.
-func (r *Replica) FinishCompaction(grant uint64, hasFailed bool) {
-	r.compactionFailed.Store(hasFailed)
-	r.finishedGrant.Store(grant)
-	r.manager.session.RequestHeartbeat()
-}
-
 // SetRepairHint notes that the replica probably lacks saved files, or has not reported them.
 func (r *Replica) SetRepairHint() {
 	r.hasRepairHint.Store(true)
@@ -159,23 +98,11 @@ func (r *Replica) SetRepairHint() {
 // TakeRepairHint returns and clears the hint of SetRepairHint.
 func (r *Replica) TakeRepairHint() bool { return r.hasRepairHint.Swap(false) }
 
-// BeginUpload delays a routine seal of the volume until the matching EndUpload.
-func (r *Replica) BeginUpload() { r.uploadCount.Add(1) }
-
-// EndUpload ends BeginUpload.
-func (r *Replica) EndUpload() {
-	r.sawUpload.Store(true)
-	r.uploadCount.Add(-1)
-}
-
-// AnnounceUpload delays a routine seal of the volume by protocol.UploadAnnouncementLifetime.
-func (r *Replica) AnnounceUpload() { r.sawAnnouncement.Store(true) }
-
 // IsDeleted reports whether the replica knows of a tombstone for key.
 func (r *Replica) IsDeleted(key uint32) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.deleted.Contains(key)
+	return r.states.Classify(key).IsDeleted
 }
 
 // MarkSaved records that the content which this process confirmed for key is
@@ -191,17 +118,15 @@ func (r *Replica) MarkSaved(key uint32, isNamed bool) {
 func (r *Replica) MarkVerified(key uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.verified.Add(key)
+	r.states.Apply(copystate.Proved{Key: key})
 	r.queueMarkLocked(key)
 }
 
 // MarkDeleted takes ownership of keys.
 func (r *Replica) MarkDeleted(keys []uint32) {
 	r.mutex.Lock()
-	keys = slices.DeleteFunc(keys, r.deleted.Contains)
-	for _, key := range keys {
-		r.deleted.Add(key)
-	}
+	keys = slices.DeleteFunc(keys, r.states.DeletedKeys().Contains)
+	r.states.Apply(copystate.Deleted{Keys: keys})
 	r.mutex.Unlock()
 	if len(keys) > 0 {
 		r.disk.catalog.AddTombstones(r.volumeID, keys)
@@ -214,10 +139,7 @@ func (r *Replica) pinLocked(key uint32, digest []byte) {
 	if len(digest) != copystate.DigestSize && len(digest) != 2*copystate.DigestSize {
 		return
 	}
-	if r.pinned == nil {
-		r.pinned = map[uint32]copystate.ContentID{}
-	}
-	r.pinned[key] = slices.Clone(digest)
+	r.states.Apply(copystate.Pinned{Key: key, Content: digest})
 	r.disk.catalog.PinDigest(r.volumeID, key, digest)
 }
 
@@ -225,7 +147,7 @@ func (r *Replica) pinLocked(key uint32, digest []byte) {
 func (r *Replica) GetPinned(key uint32) copystate.ContentID {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.pinned[key]
+	return r.states.Pins()[key]
 }
 
 // IsVerified reports whether a local copy with the given digest is the committed content.
@@ -238,13 +160,7 @@ func (r *Replica) IsVerified(key uint32, digest storage.Digest) bool {
 }
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
-	if pinned, isPinned := r.pinned[key]; isPinned {
-		return r.isLoaded && pinned.Digest() == digest && (len(pinned.KeyedDigest()) == 0 || r.verified.Contains(key))
-	}
-	if accepted, isReplaced := r.replacements[key]; isReplaced && accepted != digest {
-		return false
-	}
-	return r.isLoaded && r.verified.Contains(key) && !r.ContradictsMark(key, digest)
+	return r.states.HasSavedContent(key, digest, r.ContradictsMark(key, digest))
 }
 
 // PackFile returns protocol.PackFile for a key of the volume.
@@ -254,14 +170,14 @@ func (r *Replica) PackFile(key uint32) uint64 { return protocol.PackFile(r.volum
 func (r *Replica) IsLive(key uint32, digest storage.Digest) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.isVerifiedLocked(key, digest) && !r.deleted.Contains(key) && !r.isClosed.Load()
+	return r.isVerifiedLocked(key, digest) && !r.states.Classify(key).IsDeleted && !r.isClosed.Load()
 }
 
 // WasVerified reports whether a local copy of key has had the committed content, whatever its digest is now.
 func (r *Replica) WasVerified(key uint32) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.verified.Contains(key)
+	return r.states.Classify(key).Proof == copystate.Verified
 }
 
 // PinDigest commits the digest of a file before its local copy is replaced. If

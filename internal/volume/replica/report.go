@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 const (
@@ -82,7 +83,7 @@ func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, key := range keys {
-		if digest, isPinned := r.pinned[key]; isPinned {
+		if digest, isPinned := r.states.Pins()[key]; isPinned {
 			report.PinnedDigests = append(report.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: digest})
 		}
 	}
@@ -92,7 +93,7 @@ func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
 // FinishRepair reports held, the keys for which a repair has called MarkVerified.
 func (r *Replica) FinishRepair(ctx context.Context, held []uint32) error {
 	r.mutex.Lock()
-	r.updateDivergenceLocked()
+	r.applyAndUpdateLineageLocked(copystate.RepairFinished{})
 	r.mutex.Unlock()
 	if len(held) == 0 {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copystate"
@@ -47,10 +46,10 @@ func (r *Replica) ApplyRecords(ctx context.Context, keys []uint32, records []*pr
 	for index, record := range records {
 		key := keys[index]
 		r.pinLocked(key, record.PinnedDigest)
-		delete(r.votes, key) // A repair may follow, and replace the copy.
+		delete(r.marks.votes, key) // A repair may follow, and replace the copy.
 		if record.State == protocol.FileState_FILE_STATE_DELETED {
 			deleted = append(deleted, key)
-		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.IsMember) {
+		} else if r.states.Classify(key).Proof != copystate.Verified && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.IsMember) {
 			held[key] = record.Holders
 		}
 	}
@@ -76,11 +75,11 @@ func (r *Replica) verifyHeldKeys(ctx context.Context, held map[uint32][]*protoco
 	r.mutex.Lock()
 	for key := range held {
 		switch {
-		case r.isDiverged && (!r.wasLoaded || r.unproven.Contains(key)):
+		case !r.states.Classify(key).TrustsHeldBit():
 		case r.needsComparison(key):
 			continue
 		case !r.MayHaveReplacedCopy(key): // Otherwise LoadStates reads the copy first.
-			r.verified.Add(key)
+			r.states.Apply(copystate.Proved{Key: key})
 			r.queueMarkLocked(key)
 		}
 		delete(held, key)
@@ -98,7 +97,7 @@ func (r *Replica) IsMember(member *protocol.VolumeMember) bool {
 // prove nothing about this copy of the disk. It does not write tombstones to storage.
 func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error) {
 	r.mutex.RLock()
-	resetCount := r.resetCount
+	resetCount := r.states.ResetCount()
 	r.mutex.RUnlock()
 	states, err := r.manager.LoadFileStates(ctx, r.disk, r.store.ID())
 	if err != nil {
@@ -113,61 +112,39 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		states.Held = nil
 		return states, nil
 	}
-	unproven := r.checkReplacedCopies(states)
+	load := copystate.Loaded{ResetCount: resetCount, Deleted: states.Deleted, Held: states.Held, Suspect: r.checkReplacedCopies(states)}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.wasLoaded && r.hasFencedEarlierVotes() {
-		r.committedEarlier.AddAll(states.Committed)
+	if r.hasFencedEarlierVotes() {
+		load.CommittedEarlier = states.Committed
 	}
-	if !r.wasLoaded && r.isDiverged {
-		r.unproven.AddAll(states.Held)
-	}
-	r.wasLoaded, r.isLoaded = true, r.isLoaded || resetCount == r.resetCount
-	unproven.AddAll(r.unproven)
 	for _, pin := range states.PinnedDigests {
 		r.pinLocked(pin.Key, pin.Digest)
-		unproven.Add(pin.Key) // The disk may have been rolled back to the content that lost.
+		load.Suspect.Add(pin.Key)
 	}
-	states.Held = bitmap.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
-	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(bitmap.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
-	r.deleted.AddAll(states.Deleted)
-	r.queueMissingMarksLocked(states.Held)
-	r.verified.AddAll(bitmap.Bitmap(states.Held).Subtract(r.uncompared))
+	trusted := r.states.ListTrusted(load)
+	states.Held = trusted
+	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(load.Deleted.Subtract(r.states.DeletedKeys()).Keys()))
+	load.Uncompared = r.queueMissingMarksLocked(trusted.Subtract(load.Deleted))
+	r.applyAndUpdateLineageLocked(load)
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
-		r.votes = nil
+		r.marks.votes = nil
 	}
-	r.updateDivergenceLocked()
 	r.recordRestartCountsLocked(states)
 	return states, nil
 }
 
-// updateDivergenceLocked trusts the held bits again, once all that were unproven are verified or deleted.
-func (r *Replica) updateDivergenceLocked() {
-	if r.isDiverged && r.wasLoaded && r.unproven.Subtract(r.verified).Subtract(r.deleted).Count() == 0 {
-		r.isDiverged, r.unproven = false, nil
+// applyAndUpdateLineageLocked applies an event that may end the replica's divergence.
+func (r *Replica) applyAndUpdateLineageLocked(event copystate.Event) {
+	wasDiverged := r.states.IsDiverged()
+	if r.states.Apply(event); wasDiverged && !r.states.IsDiverged() {
 		r.disk.lineage.clearDiverged(r.volumeID)
 	}
 }
 
-// IsMissingCountKnown reports whether the last count that was set is not protocol.UnknownMissingCount.
-func (r *Replica) IsMissingCountKnown() bool {
-	return r.missingCount.Load() != protocol.UnknownMissingCount
-}
-
-// GetMissingCount returns the count for heartbeats. A diverged replica is not intact, even if it lacks no file.
-func (r *Replica) GetMissingCount() uint32 {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if count := r.missingCount.Load(); count > 0 || !r.isDiverged {
-		return count
-	}
-	return protocol.UnknownMissingCount
-}
-
 func (r *Replica) discardStates() {
 	r.mutex.Lock()
-	r.isLoaded = false
-	r.resetCount++
+	r.states.Apply(copystate.FeedReset{})
 	r.mutex.Unlock()
 	r.SetRepairHint()
 }
@@ -176,9 +153,9 @@ func (r *Replica) discardStates() {
 // that is closed after an attempt to load them.
 func (r *Replica) StartLoading() <-chan struct{} {
 	r.mutex.RLock()
-	isLoaded := r.isLoaded
+	isLoaded := r.states.Phase() == copystate.Current
 	r.mutex.RUnlock()
-	if isLoaded && r.restartCount.Load() >= r.manager.session.GetRestartCount() {
+	if isLoaded && r.confirmation.restartCount.Load() >= r.manager.session.GetRestartCount() {
 		return nil
 	}
 	r.mutex.Lock()
@@ -186,7 +163,7 @@ func (r *Replica) StartLoading() <-chan struct{} {
 	if r.loading == nil {
 		r.loading = make(chan struct{})
 		r.manager.workers.Go(func() {
-			_, _ = r.LoadStates(r.manager.ctx) // The waiters see that isLoaded is not set.
+			_, _ = r.LoadStates(r.manager.ctx) // The waiters see that the phase is not Current.
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			close(r.loading)
@@ -206,5 +183,5 @@ func (r *Replica) WaitUntilLoaded(ctx context.Context) (isLoaded bool) {
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.isLoaded
+	return r.states.Phase() == copystate.Current
 }

@@ -157,7 +157,7 @@ func (m *Manager) listUncommittedCopies(_ context.Context, request *protocol.Lis
 func (r *Replica) mayHaveUncommitted() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return !r.isComparedAfterSeal.Load() || r.manager.uncommitted.subtract(r.store, r.deleted)
+	return !r.status.isComparedAfterSeal.Load() || r.manager.uncommitted.subtract(r.store, r.states.DeletedKeys())
 }
 
 func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*protocol.VolumeReplicas, error) {
@@ -184,5 +184,5 @@ func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*pro
 func (r *Replica) RecordUncommitted(uncommitted bitmap.Bitmap) {
 	r.manager.uncommitted.Put(r.store, uncommitted)
 	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
-	r.isComparedAfterSeal.Store(true)
+	r.status.isComparedAfterSeal.Store(true)
 }

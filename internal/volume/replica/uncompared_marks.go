@@ -3,11 +3,11 @@ package replica
 import (
 	"slices"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 )
 
 // Release 0.3.0 marked the copies in earlier volumes from their held bits alone. So marked copies are compared too, until the
@@ -22,8 +22,7 @@ func (r *Replica) hasTrustedMarks() bool {
 func (r *Replica) hasUncomparedMark(key uint32, digest storage.Digest) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.isLoaded && r.uncompared.Contains(key) && !r.verified.Contains(key) && r.pinned[key] == nil &&
-		r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(digest[:])
+	return r.states.AwaitsComparison(key) && r.disk.catalog.GetMark(r.volumeID, key) == catalog.ComputeMark(digest[:])
 }
 
 // CheckReplaceable fails if a server of release 0.3.0, which trusts its marks, could overrule the marked local copy.
@@ -39,11 +38,9 @@ func (r *Replica) recordComparedMarks() {
 	if r.hasTrustedMarks() || r.manager.config.Version.Get() < version.Cluster4 {
 		return
 	}
-	var remaining bitmap.Bitmap
 	r.mutex.RLock()
-	remaining.AddAll(r.uncompared)
-	remaining.AddAll(r.unproven)
-	remaining, wasLoaded := remaining.Subtract(r.verified).Subtract(r.deleted), r.wasLoaded
+	remaining, wasLoaded := r.states.ListUncompared(), r.states.Phase() != copystate.Unloaded
+	remaining.AddAll(r.states.ListUnproven())
 	r.mutex.RUnlock()
 	if marked := r.disk.catalog.ListMarkedKeys(r.volumeID); len(marked) == 0 || wasLoaded && !slices.ContainsFunc(marked, remaining.Contains) {
 		r.disk.catalog.SetComparedReplica(r.volumeID, r.id)

@@ -55,8 +55,8 @@ func (m *Manager) countUncomparedCopies() (copyCount int) {
 	for _, r := range slices.DeleteFunc(m.ListReplicas(), (*Replica).HasMarks) {
 		count := r.store.GetStats().FileCount
 		r.mutex.RLock()
-		if r.wasLoaded {
-			count = r.uncompared.Subtract(r.verified).Subtract(r.deleted).Count()
+		if r.states.Phase() != copystate.Unloaded {
+			count = r.states.ListUncompared().Count()
 		}
 		r.mutex.RUnlock()
 		copyCount += count

@@ -5,6 +5,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/copystate"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
@@ -26,38 +27,35 @@ func (r *Replica) GetVoter() (Voter, error) {
 	return voter, nil
 }
 
-// CheckVote precedes an upload's access to the store. It fails with storage.ErrDeleted, or with
-// storage.ErrNotFound if another copy of the disk may have voted for other content that is committed.
-// A commit has no digest, so a second vote for the local copy would make that saved too.
+// CheckVote precedes an upload's access to the store. It fails with storage.ErrDeleted,
+// or with storage.ErrNotFound for any other key that copystate.Table.CanVote refuses.
 func (r *Replica) CheckVote(key uint32) error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	switch {
-	case r.deleted.Contains(key):
-		return storage.ErrDeleted
-	case !r.verified.Contains(key) && r.Volume().State == protocol.VolumeState_VOLUME_STATE_SEALED:
-		return storage.ErrNotFound // Two votes would decide a file that a recovery left undecided.
-	case !r.isDiverged || r.verified.Contains(key):
+	case r.states.CanVote(key, r.describeVoting()):
 		return nil
-	case r.unproven.Contains(key), !r.wasLoaded && (key < r.getKeyFloor() || !r.takesCommits()):
-		return storage.ErrNotFound
+	case r.states.Classify(key).IsDeleted:
+		return storage.ErrDeleted
 	}
-	return nil
+	return storage.ErrNotFound
 }
 
-// GetUploadMode returns how an upload may write key. The replica claims a key only if
-// no vote of its own for other content, which its disk may have lost, is or can be committed.
+// GetUploadMode returns how an upload may write key.
 func (r *Replica) GetUploadMode(key uint32) storage.Mode {
-	if !r.takesCommits() {
-		return storage.Confirm
-	}
-	keyFloor := r.getKeyFloor()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if r.verified.Contains(key) || key < keyFloor && (!r.hasFencedEarlierVotes() || !r.wasLoaded || r.committedEarlier.Contains(key)) {
-		return storage.Confirm
+	if r.states.CanClaim(key, r.describeVoting()) {
+		return storage.Claim
 	}
-	return storage.Claim
+	return storage.Confirm
+}
+
+func (r *Replica) describeVoting() copystate.Volume {
+	return copystate.Volume{
+		IsSealed: r.Volume().State == protocol.VolumeState_VOLUME_STATE_SEALED, TakesCommits: r.takesCommits(),
+		KeyFloor: r.getKeyFloor(), HasFencedVotes: r.hasFencedEarlierVotes(),
+	}
 }
 
 func (r *Replica) takesCommits() bool {
@@ -83,12 +81,12 @@ func (r *Replica) hasFencedEarlierVotes() bool {
 // StartCommit commits a file whose content the holders have fsynced. It calls done
 // within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
 func (r *Replica) StartCommit(key uint32, holders [replicaset.Quorum]metaclient.Holder, size int64, done func(protocol.FileState, error)) {
-	r.pendingCommitCount.Add(1)
+	r.origin.pendingCommitCount.Add(1)
 	r.manager.session.StartCommit(metaclient.Commit{File: r.PackFile(key), Holders: holders, Size: size}, func(state protocol.FileState, err error) {
 		if state == protocol.FileState_FILE_STATE_SAVED {
 			r.markAcknowledged(key)
 		}
-		r.pendingCommitCount.Add(-1)
+		r.origin.pendingCommitCount.Add(-1)
 		done(state, err)
 	})
 }
