@@ -56,7 +56,7 @@ type ClusterStatus struct {
 	CompactionPaused bool          `protobuf:"varint,14,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
 	RepairPaused     bool          `protobuf:"varint,15,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
 	Rebalancing      bool          `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
-	// "rack", "host" or "server": no two replicas of a volume share one.
+	// "zone", "rack", "host" or "server": no two replicas of a volume share one.
 	FailureDomain string `protobuf:"bytes,17,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// Why no volume could be created even if every server were reachable, or empty.
 	CreationError string `protobuf:"bytes,22,opt,name=creation_error,json=creationError,proto3" json:"creation_error,omitempty"`

@@ -193,6 +193,8 @@ type Location struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	PublicAddress string                 `protobuf:"bytes,2,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// The failure domain above the rack, or empty. The metadata keeps it from cluster version 4 on.
+	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *Location) GetAddress() string {
 func (x *Location) GetPublicAddress() string {
 	if x != nil {
 		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *Location) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -754,6 +763,8 @@ type RegisterResponse struct {
 	// The observed_index with which to send the request again.
 	RetryIndex  uint64        `protobuf:"varint,6,opt,name=retry_index,json=retryIndex,proto3" json:"retry_index,omitempty"`
 	FencedDisks []*FencedDisk `protobuf:"bytes,7,rep,name=fenced_disks,json=fencedDisks,proto3" json:"fenced_disks,omitempty"`
+	// The Location.zone that is in effect.
+	Zone string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
 	// As in SyncResponse.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
@@ -839,6 +850,13 @@ func (x *RegisterResponse) GetFencedDisks() []*FencedDisk {
 		return x.FencedDisks
 	}
 	return nil
+}
+
+func (x *RegisterResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *RegisterResponse) GetClusterVersion() uint32 {
@@ -3185,10 +3203,11 @@ var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\"K\n" +
+	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\"_\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
-	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"\xa0\x01\n" +
+	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xa0\x01\n" +
 	"\rAssignRequest\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\rR\aidCount\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\rR\n" +
@@ -3231,7 +3250,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x06server\x18\a \x01(\rR\x06server\x12%\n" +
 	"\x0eobserved_index\x18\b \x01(\x04R\robservedIndex\x12.\n" +
 	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x9f\x03\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xb3\x03\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x122\n" +
@@ -3242,7 +3261,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"finalIndex\x12\x1f\n" +
 	"\vretry_index\x18\x06 \x01(\x04R\n" +
 	"retryIndex\x12>\n" +
-	"\ffenced_disks\x18\a \x03(\v2\x1b.smalti.protocol.FencedDiskR\vfencedDisks\x12'\n" +
+	"\ffenced_disks\x18\a \x03(\v2\x1b.smalti.protocol.FencedDiskR\vfencedDisks\x12\x12\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xaa\x03\n" +
 	"\n" +

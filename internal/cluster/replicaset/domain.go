@@ -10,14 +10,15 @@ type Level int
 
 // Operators name the domains of each level before ServerLevel.
 const (
-	RackLevel Level = iota
+	ZoneLevel Level = iota
+	RackLevel
 	HostLevel
 	ServerLevel
 	levelCount
 )
 
 func (l Level) String() string {
-	return [levelCount]string{RackLevel: "rack", HostLevel: "host", ServerLevel: "server"}[l]
+	return [levelCount]string{ZoneLevel: "zone", RackLevel: "rack", HostLevel: "host", ServerLevel: "server"}[l]
 }
 
 // DomainNames has the name of a server's domain at each level, or "".

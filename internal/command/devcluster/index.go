@@ -61,7 +61,7 @@ func (l Layout) planIndexNodes(metadata []Node, directory string) (nodes []Node)
 		appendDuration("part-retention", l.PartRetention)
 		appendDuration("upload-expiry", l.UploadExpiry)
 		appendDuration("lifecycle-day", l.LifecycleDay)
-		nodes = append(nodes, node)
+		nodes = append(nodes, l.addZone(node, i))
 	}
 	return nodes
 }

@@ -36,6 +36,7 @@ type Layout struct {
 	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
 	Gateways          *int          `json:"gateways" placeholder:"1" help:"Number of gateways. The first listens 47 ports above --base-port, and for S3 1,000 below it."`
 	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
+	Zones             int           `json:"zones" placeholder:"N" help:"Number of zones to spread the nodes of each role, and the racks, over. Default: no zones."`
 	VolumeSize        config.Size   `json:"volume_size" placeholder:"1GiB" help:"Size at which a volume stops taking uploads. Small disks lower it."`
 	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
 	BasePort          int           `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
@@ -58,6 +59,8 @@ type Layout struct {
 type Node struct {
 	Role        string   `json:"role"`
 	Index       int      `json:"index"`
+	Zone        string   `json:"zone"`
+	Rack        string   `json:"rack"`
 	HTTPAddress string   `json:"http_address"`
 	S3Address   string   `json:"s3_address,omitempty"`
 	PID         int      `json:"pid"`
@@ -85,6 +88,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		VolumeServers:     cmp.Or(flags.VolumeServers, stored.VolumeServers),
 		Gateways:          cmp.Or(flags.Gateways, stored.Gateways),
 		Racks:             cmp.Or(flags.Racks, stored.Racks),
+		Zones:             cmp.Or(flags.Zones, stored.Zones),
 		VolumeSize:        cmp.Or(flags.VolumeSize, stored.VolumeSize),
 		DiskSize:          cmp.Or(flags.DiskSize, stored.DiskSize),
 		BasePort:          cmp.Or(flags.BasePort, stored.BasePort),
@@ -124,6 +128,10 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--garbage-threshold is %v, expected 0 to 1", l.GarbageThreshold)
 	case l.RepairGracePeriod < 0:
 		return fmt.Errorf("--repair-grace-period is %v, expected a positive duration", l.RepairGracePeriod)
+	case l.Zones < 0:
+		return fmt.Errorf("--zones is %d, expected a positive number", l.Zones)
+	case l.Racks > 0 && l.Racks < l.Zones:
+		return fmt.Errorf("--racks is %d, expected at least one for each of the %d --zones", l.Racks, l.Zones)
 	case l.Racks < 0:
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
@@ -164,7 +172,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.hasIndex() {
 			arguments = append(arguments, "--index", strings.Join(l.listIndexAddresses(), ","))
 		}
-		metadata = append(metadata, newNode("metadata", i, address, metadataThreadCount, arguments...))
+		metadata = append(metadata, l.addZone(newNode("metadata", i, address, metadataThreadCount, arguments...), i))
 	}
 	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
@@ -178,12 +186,9 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.DiskSize != 0 {
 			arguments = append(arguments, "--disk-size", l.DiskSize.String())
 		}
-		if l.Racks != 0 {
-			arguments = append(arguments, "--rack", "rack-"+strconv.Itoa(j%l.Racks))
-		}
 		arguments = appendFlag(arguments, "cache-max-age", l.CacheMaxAge)
 		host := fmt.Sprintf("127.2.%d.%d", j/addressesPerSubnet, j%addressesPerSubnet+1)
-		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...))
+		volumes = append(volumes, l.addFailureDomains(newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...)))
 	}
 	return metadata, volumes
 }
@@ -208,7 +213,7 @@ func (l Layout) planGateways(metadata []Node) (gateways []Node) {
 			s3Address = l.formatAddress(host, s3PortOffset+i)
 			command = append(command, "--s3-listen", s3Address)
 		}
-		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, S3Address: s3Address, Command: command})
+		gateways = append(gateways, l.addZone(Node{Role: "gateway", Index: i, HTTPAddress: address, S3Address: s3Address, Command: command}, i))
 	}
 	return gateways
 }

@@ -46,7 +46,7 @@ func (s *Server) highestToken() (token uint64) {
 
 // EncodeRegistration returns the response to a registration that resulted in server.
 func (s *State) EncodeRegistration(server *Server) *protocol.RegisterResponse {
-	response := &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration}
+	response := &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration, Zone: server.Location.Zone}
 	if token := server.highestToken(); token != 0 {
 		response.FinalIndex = token + s.window
 	}

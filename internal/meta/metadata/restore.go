@@ -123,7 +123,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 	entry.heartbeat.Store(record.Heartbeat)
 	if ordered := record.Ordered; ordered != nil {
 		server := &Server{
-			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress},
+			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress, Zone: ordered.Zone},
 			Rack: ordered.Rack, Host: ordered.Host, ProcessID: string(ordered.ProcessId),
 			Registration: ordered.Registration, RevocationSlot: ordered.RevocationSlot, Draining: ordered.Draining, Removed: ordered.Removed,
 		}

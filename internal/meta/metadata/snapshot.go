@@ -131,7 +131,7 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	record := &OrderedServerRecord{
 		Address: server.Location.Address, PublicAddress: server.Location.PublicAddress, Rack: server.Rack, Host: server.Host,
 		ProcessId: []byte(server.ProcessID), Registration: server.Registration, Draining: server.Draining, Removed: server.Removed,
-		RevocationSlot: server.RevocationSlot,
+		RevocationSlot: server.RevocationSlot, Zone: server.Location.Zone,
 	}
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks, &DiskRecord{

@@ -740,8 +740,10 @@ type OrderedServerRecord struct {
 	Removed        bool                   `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	Disks          []*DiskRecord          `protobuf:"bytes,9,rep,name=disks,proto3" json:"disks,omitempty"`
 	RevocationSlot uint64                 `protobuf:"varint,10,opt,name=revocation_slot,json=revocationSlot,proto3" json:"revocation_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 4 on.
+	Zone          string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderedServerRecord) Reset() {
@@ -842,6 +844,13 @@ func (x *OrderedServerRecord) GetRevocationSlot() uint64 {
 		return x.RevocationSlot
 	}
 	return 0
+}
+
+func (x *OrderedServerRecord) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type DiskRecord struct {
@@ -1727,7 +1736,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x06TOKENS\x10\x03\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
-	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xd3\x02\n" +
+	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xe7\x02\n" +
 	"\x13OrderedServerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -1740,7 +1749,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\aremoved\x18\b \x01(\bR\aremoved\x121\n" +
 	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\x12'\n" +
 	"\x0frevocation_slot\x18\n" +
-	" \x01(\x04R\x0erevocationSlot\"\xfe\x02\n" +
+	" \x01(\x04R\x0erevocationSlot\x12\x12\n" +
+	"\x04zone\x18\v \x01(\tR\x04zone\"\xfe\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +

@@ -37,6 +37,9 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 		return nil, err
 	}
 	server := previous.cloneFor(request)
+	if t.version.Get() >= version.Cluster4 {
+		server.Location.Zone = request.Location.Zone
+	}
 	t.replaceDisks(server, kept)
 	for _, status := range kept {
 		server.FindDisk(status.Disk).Generation = request.FindOffer(status.Disk).Generation()
@@ -221,7 +224,8 @@ func (s *Server) cloneFor(request *protocol.RegisterRequest) *Server {
 }
 
 func (s *Server) isRelocatedFrom(previous *Server) bool {
-	return s.Location.Address != previous.Location.GetAddress() || s.Location.PublicAddress != previous.Location.GetPublicAddress()
+	return s.Location.Address != previous.Location.GetAddress() || s.Location.PublicAddress != previous.Location.GetPublicAddress() ||
+		s.Location.Zone != previous.Location.GetZone()
 }
 
 // differsFrom reports whether a registration that results in s changes anything.

@@ -1,6 +1,7 @@
 package metaserver
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -92,8 +93,8 @@ func (s *Server) serveTopology(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkStatusRequest(r); err != nil {
 		return err
 	}
-	result := topology{DataCenters: []dataCenter{{ID: "default"}}, Layouts: []layout{{Replication: httpapi.Replication}}}
-	racks := make(map[string][]dataNode)
+	result := topology{Layouts: []layout{{Replication: httpapi.Replication}}}
+	zones := make(map[string]map[string][]dataNode)
 	for _, server := range s.state.Servers() {
 		node := dataNode{
 			URL: server.Location.Address, PublicURL: server.Location.PublicAddress,
@@ -102,16 +103,36 @@ func (s *Server) serveTopology(w http.ResponseWriter, r *http.Request) error {
 		freeCount := s.countFreeVolumes(server)
 		node.Max = uint64(node.Volumes) + freeCount
 		result.Max, result.Free = result.Max+node.Max, result.Free+freeCount
-		racks[server.Rack] = append(racks[server.Rack], node)
+		zone := cmp.Or(server.Location.Zone, defaultDataCenter)
+		if zones[zone] == nil {
+			zones[zone] = make(map[string][]dataNode)
+		}
+		zones[zone][server.Rack] = append(zones[zone][server.Rack], node)
 	}
-	for _, name := range slices.Sorted(maps.Keys(racks)) {
-		result.DataCenters[0].Racks = append(result.DataCenters[0].Racks, rack{ID: name, DataNodes: racks[name]})
-	}
+	result.DataCenters = listDataCenters(zones)
 	for _, volume := range s.state.WritableVolumes() {
 		result.Layouts[0].Writables = append(result.Layouts[0].Writables, volume.ID)
 	}
 	httpapi.WriteJSON(w, r, http.StatusOK, topologyStatus{Topology: result, TopologyID: s.config.ClusterID, Version: s.config.Version})
 	return nil
+}
+
+// defaultDataCenter has the servers without a zone.
+const defaultDataCenter = "default"
+
+// listDataCenters sorts the servers of each zone and rack. The result has at least one element.
+func listDataCenters(zones map[string]map[string][]dataNode) (centers []dataCenter) {
+	if len(zones) == 0 {
+		return []dataCenter{{ID: defaultDataCenter}}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		center := dataCenter{ID: zone}
+		for _, name := range slices.Sorted(maps.Keys(zones[zone])) {
+			center.Racks = append(center.Racks, rack{ID: name, DataNodes: zones[zone][name]})
+		}
+		centers = append(centers, center)
+	}
+	return centers
 }
 
 func (s *Server) countFreeVolumes(server *metadata.Server) (volumeCount uint64) {

@@ -71,7 +71,7 @@ func newServerSet(nodes, servers []*source) (*serverSet, error) {
 func (s *serverSet) addServer(location *protocol.Location) *metadata.Server {
 	server := &metadata.Server{
 		ID: uint32(len(s.servers) + 1), Registration: 1,
-		Location: &protocol.Location{Address: strings.Clone(location.GetAddress()), PublicAddress: strings.Clone(location.GetPublicAddress())},
+		Location: &protocol.Location{Address: strings.Clone(location.GetAddress()), PublicAddress: strings.Clone(location.GetPublicAddress()), Zone: strings.Clone(location.GetZone())},
 	}
 	s.servers, s.byAddress[server.Location.Address] = append(s.servers, server), server
 	return server

@@ -72,7 +72,7 @@ func (o *Overview) assess(probeResults []error) {
 			o.ServerStates[server.Id] = AssessServer(server)
 		}
 	}
-	o.Problems = o.findProblems()
+	o.Problems, o.Warnings = o.findProblems(), o.findZoneWarnings()
 }
 
 // hasMajority relies on readiness, which needs a read round with a majority.

@@ -22,7 +22,9 @@ type Overview struct {
 	Reads   Verdict `json:"reads"`
 	Data    Verdict `json:"data"`
 	// Problems is empty in a healthy cluster.
-	Problems []string       `json:"problems"`
+	Problems []string `json:"problems"`
+	// Warnings are risks in the configuration, which do not make the cluster unhealthy.
+	Warnings []string       `json:"warnings"`
 	Metadata []MetadataNode `json:"metadata"`
 	Storage  Storage        `json:"storage"`
 	// Index is empty in a cluster without a name index.
@@ -67,6 +69,7 @@ func (n *MetadataNode) isReady() bool { return n.Report != nil && n.Report.NotRe
 // NodeReport is what a metadata node says about itself.
 type NodeReport struct {
 	Version string `json:"version"`
+	Zone    string `json:"zone"`
 	// NotReady is why the node refuses requests, or empty.
 	NotReady     string `json:"notReady"`
 	AppliedIndex uint64 `json:"appliedIndex"`

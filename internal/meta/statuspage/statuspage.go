@@ -129,6 +129,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 func (s *service) buildReport(ctx context.Context) *NodeReport {
 	status := s.GetLogStatus()
 	report := &NodeReport{
+		Zone:    s.environment.Zone,
 		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
 		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
 		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(),

@@ -40,6 +40,8 @@ type Config struct {
 
 // ProcessConfig has the flags of every server process.
 type ProcessConfig struct {
+	Zone string `placeholder:"NAME" help:"Zone of this node, the failure domain above the rack. With three zones, each has one replica of a volume."`
+
 	CORSOrigins []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
 
 	MaxConnections  int           `group:"Process" default:"16384" help:"Limit on open incoming connections."`
@@ -82,6 +84,10 @@ func (c *Config) Normalize(defaultPort int) error {
 
 // NormalizeProcess is the part of Config.Normalize for these flags.
 func (c *ProcessConfig) NormalizeProcess() error {
+	var err error
+	if c.Zone, err = config.ParseZone(c.Zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
+	}
 	for i, origin := range c.CORSOrigins {
 		c.CORSOrigins[i] = strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
 		if c.CORSOrigins[i] != "*" && !strings.Contains(origin, "://") {

@@ -41,6 +41,8 @@ type Environment struct {
 	Admission *admission.Controller
 	// Version is the cluster version. The Service raises it when it learns of a higher one.
 	Version *version.Active
+	// Zone is that of this node, or empty.
+	Zone string
 }
 
 // ErrRestart is the result of Service.Run that asks for a new Node in the same process.

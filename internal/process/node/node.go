@@ -71,6 +71,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
+		Zone:          n.Config.Zone,
 		Version:       new(version.Active),
 		Logger:        n.Logger,
 		Metrics:       registry,

@@ -39,6 +39,8 @@ type registrationState struct {
 	offers map[uint64]offerState
 	// capacities are those of the last request, by disk.
 	capacities map[uint64]uint64
+	// zone is that of the last response.
+	zone string
 }
 
 type offerState struct {
@@ -97,7 +99,7 @@ func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.Dis
 	r := &s.registration
 	lacksGrant := func(offer *protocol.DiskOffer) bool { return r.grants[offer.Generation()] == nil }
 	if s.ServerID() == 0 || r.needsRenewal.Load() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) ||
-		s.hasCapacityGrown(offers) {
+		s.hasCapacityGrown(offers) || s.isZonePending() {
 		r.needsRenewal.Store(true) // A request that fails may take effect.
 		if err := s.register(ctx, offers); err != nil {
 			return err
@@ -116,6 +118,11 @@ func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.Dis
 	}
 	s.config.Logger.Info("registered", "server", s.ServerID(), "disk_count", len(r.grants))
 	return nil
+}
+
+// isZonePending reports whether the last registration preceded cluster version 4, so that the metadata ignored its zone.
+func (s *Session) isZonePending() bool {
+	return s.registration.zone != s.config.Location.GetZone() && s.config.Version.Get() >= version.Cluster4
 }
 
 func (s *Session) getCapacities() map[uint64]uint64 {
@@ -212,7 +219,7 @@ func (s *Session) applyRegistration(offers []*protocol.DiskOffer, response *prot
 	if needsListing {
 		r.listingIndex = max(response.Registration, response.FinalIndex)
 	}
-	r.grants = grants
+	r.grants, r.zone = grants, response.Zone
 	r.server.Store(response.Server)
 	// No heartbeat of the new registration may report the replicas of a lost disk.
 	s.inventory.ApplyGrants(grants, r.listingIndex)

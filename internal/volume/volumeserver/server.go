@@ -82,7 +82,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	witness := new(history.Witness)
 	s.session = metaclient.New(metaclient.Config{
-		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
+		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress, Zone: environment.Zone},
 		Rack:     config.Rack, Host: config.Host, MachineID: config.MachineID, MetadataAddresses: config.MetadataAddresses,
 		GetCertificateExpiry: environment.Auth.GetCertificateExpiry,
 		Version:              environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
