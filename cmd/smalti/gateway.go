@@ -49,7 +49,7 @@ Example:
 }
 
 func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err error) {
-	memoryLimit := *cmp.Or(c.MemoryLimit, new(min(config.GetDefaultMemoryLimit(1), maxDefaultGatewayMemory)))
+	memoryLimit := *cmp.Or(c.MemoryLimit, new(config.FitToMemory(maxDefaultGatewayMemory, 3)))
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	switch {
 	case err != nil:

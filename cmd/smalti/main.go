@@ -68,6 +68,7 @@ func (versionCommand) Run(ctx *kong.Context) error {
 }
 
 func main() {
+	config.LimitHeapToCgroup()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	parser := kong.Must(&commands{},

@@ -27,7 +27,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
 
-const metadataGCPercent = 50
+const (
+	metadataGCPercent       = 50
+	maxDefaultReadCacheSize = 128 << 20
+)
 
 type metadataFlags struct {
 	node.Config
@@ -103,7 +106,7 @@ type metadataCommand struct {
 }
 
 func (*metadataCommand) Help() string {
-	return `SIGTERM shuts the node down gracefully. SIGHUP reloads its certificates and token keys.
+	return `SIGTERM shuts the node down gracefully. It reloads its certificates and token keys when their files change, and at SIGHUP.
 
 Example:
 
@@ -137,7 +140,7 @@ type volumeCommand struct {
 	Host           string       `help:"Machine of this server, the failure domain when there are no racks. Default: servers that share the host of --address, or a Linux kernel, are on one machine."`
 	MaxFileSize    config.Size  `default:"16GiB" help:"Largest file. A larger upload gets 413."`
 	MemoryLimit    *config.Size `placeholder:"SIZE" help:"Limit on file content in memory. Requests past it get 503. Default: a third of the machine's memory, at most 16GiB."`
-	ReadCacheSize  config.Size  `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
+	ReadCacheSize  *config.Size `placeholder:"SIZE" help:"Limit on the verified copies of popular content in memory. 0 keeps none. Default: 1/16 of the machine's memory, at most 128MiB."`
 	RepairRate     config.Size  `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
 	CompactionRate config.Size  `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size  `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
@@ -147,7 +150,7 @@ type volumeCommand struct {
 }
 
 func (*volumeCommand) Help() string {
-	return `SIGTERM shuts the server down gracefully. SIGHUP reloads its certificates and token keys.
+	return `SIGTERM shuts the server down gracefully. It reloads its certificates and token keys when their files change, and at SIGHUP.
 
 Example:
 
@@ -182,7 +185,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host), MachineID: machineID,
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
-		ReadCacheSize: int64(c.ReadCacheSize), CacheMaxAge: c.CacheMaxAge,
+		ReadCacheSize: int64(*cmp.Or(c.ReadCacheSize, new(config.FitToMemory(maxDefaultReadCacheSize, 16)))), CacheMaxAge: c.CacheMaxAge,
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil

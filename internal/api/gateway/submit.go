@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/config"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
@@ -49,7 +50,7 @@ func WrapSubmit(service node.Service, metadataAddresses []string, environment no
 func WrapMetadataSubmit(service node.Service, checkOwnMajority func(context.Context) error, metadataAddresses []string, environment node.Environment) node.Service {
 	return &submitService{
 		Service: service, authority: environment.Auth, checkOwnMajority: checkOwnMajority,
-		handler: &blobapi.Handler{Buffers: bufferpool.NewBudget(submitMemoryLimit), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
+		handler: &blobapi.Handler{Buffers: bufferpool.NewBudget(int64(config.FitToMemory(submitMemoryLimit, 6))), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
 		config: client.Config{
 			Addresses: metadataAddresses, TLS: environment.ClientTLS, LocalAddress: environment.SourceAddress,
 			RetryTimeout: submitRetryTimeout, SpoolLimit: -1,

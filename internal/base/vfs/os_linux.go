@@ -74,9 +74,12 @@ func (f osFile) StartWriteback(offset, length int64) error {
 
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
-// getCreationTime returns the creation time of path in Unix nanoseconds, or 0 if the file system does not record it.
+// getCreationTime returns the creation time of path in Unix nanoseconds, or 0 if the file system or the kernel does not report it.
 func getCreationTime(path string) (int64, error) {
 	var status unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // Linux before 4.11, or a seccomp filter.
+		return 0, nil
+	}
 	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec), err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/statuspage"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
@@ -66,7 +68,8 @@ func (s *session) fetchOverview(ctx context.Context) (*statuspage.Overview, erro
 	if s.dialer.TLS != nil {
 		scheme = "https://"
 	}
-	httpClient := &http.Client{Timeout: overviewTimeout, Transport: &http.Transport{TLSClientConfig: s.dialer.TLS}}
+	transport := &http.Transport{TLSClientConfig: s.dialer.TLS, DialContext: (&net.Dialer{Control: dial.MarkSocket}).DialContext}
+	httpClient := &http.Client{Timeout: overviewTimeout, Transport: transport}
 	var best *statuspage.Overview
 	err := s.tryNodes(ctx, func(ctx context.Context, address string) error {
 		overview := new(statuspage.Overview)

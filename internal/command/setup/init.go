@@ -85,6 +85,9 @@ func (c *InitCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := errors.Join(c.checkMemberCount("metadata", len(metadata)), c.checkMemberCount("index", len(c.Index))); err != nil {
+		return err
+	}
 	clusterID, ca, err := c.loadOrCreateCluster()
 	if err != nil {
 		return err

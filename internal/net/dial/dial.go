@@ -47,8 +47,8 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	}
 	dialer := net.Dialer(*d)
 	dialer.Control = func(network, address string, socket syscall.RawConn) error {
-		if markSocket(network, socket); d.Control == nil {
-			return nil
+		if err := MarkSocket(network, address, socket); err != nil || d.Control == nil {
+			return err
 		}
 		return d.Control(network, address, socket)
 	}

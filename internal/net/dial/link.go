@@ -78,7 +78,8 @@ func (l *Link) Record(address string, previous, current SendState) {
 	}
 	segmentCount := int64(current.DeliveredCount - previous.DeliveredCount)
 	sum.segmentCount += segmentCount
-	sum.lostCount += int64(current.LostCount - previous.LostCount)
+	// One lost segment puts a whole window out of order, so any number of those proves only one loss.
+	sum.lostCount += int64(current.LostCount - previous.LostCount + min(current.OutOfOrderCount-previous.OutOfOrderCount, 1))
 	sum.queueDelay += time.Duration(segmentCount) * max(current.RoundTrip-l.baseRoundTrip, 0)
 }
 

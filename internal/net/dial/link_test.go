@@ -17,6 +17,7 @@ func TestLinkDelayNeedsCongestionAtMostPeers(t *testing.T) {
 		dead    = SendState{LostCount: 100, RoundTrip: base, MinRoundTrip: base}
 		distant = SendState{DeliveredCount: 100, RoundTrip: 200 * base, MinRoundTrip: 200 * base}
 		queued  = SendState{DeliveredCount: 5, RoundTrip: 301 * base, MinRoundTrip: base}
+		gap     = SendState{DeliveredCount: 1000, OutOfOrderCount: 100, RoundTrip: base, MinRoundTrip: base}
 		lossy   = SendState{DeliveredCount: 100, LostCount: 10, RoundTrip: base, MinRoundTrip: base}
 	)
 	for name, test := range map[string]struct {
@@ -24,6 +25,7 @@ func TestLinkDelayNeedsCongestionAtMostPeers(t *testing.T) {
 		expected time.Duration
 	}{
 		"paused peers":       {[]SendState{paused, paused}, 0},
+		"one gap each":       {[]SendState{gap, gap}, 0},
 		"dead peers":         {[]SendState{dead, dead}, 0},
 		"distant peers":      {[]SendState{distant, distant}, 0},
 		"one degraded peer":  {[]SendState{lossy, dead}, 0},

@@ -4,4 +4,5 @@ package dial
 
 import "syscall"
 
-func markSocket(string, syscall.RawConn) {}
+// MarkSocket does nothing on this system.
+func MarkSocket(_, _ string, _ syscall.RawConn) error { return nil }

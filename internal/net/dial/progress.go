@@ -12,10 +12,10 @@ type SendState struct {
 	IsProbing bool
 	// HasBacklog is set while written bytes wait for the path, and not for the peer's receive window.
 	HasBacklog bool
-	// DeliveredCount counts the segments of both directions, and LostCount those that
-	// were retransmitted or arrived after a gap. Both wrap around.
-	DeliveredCount, LostCount uint32
-	RoundTrip, MinRoundTrip   time.Duration
+	// DeliveredCount counts the segments of both directions, LostCount those that this side
+	// retransmitted, and OutOfOrderCount those that arrived after a gap. All wrap around.
+	DeliveredCount, LostCount, OutOfOrderCount uint32
+	RoundTrip, MinRoundTrip                    time.Duration
 	// ReceivedCount counts the segments with data from the peer, also those after a gap.
 	ReceivedCount uint32
 }

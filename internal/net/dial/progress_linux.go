@@ -16,7 +16,7 @@ func GetSendState(socket syscall.Conn) (state SendState) {
 					AcknowledgedBytes: info.Bytes_acked, IsRetransmitting: info.Retransmits > 0, IsProbing: info.Probes > 0,
 					HasBacklog:     info.Notsent_bytes > 0 && info.Unacked > 0,
 					ReceivedCount:  info.Data_segs_in,
-					DeliveredCount: info.Delivered + info.Data_segs_in, LostCount: info.Total_retrans + info.Rcv_ooopack,
+					DeliveredCount: info.Delivered + info.Data_segs_in, LostCount: info.Total_retrans, OutOfOrderCount: info.Rcv_ooopack,
 					RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 				}
 			}

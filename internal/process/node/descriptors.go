@@ -19,3 +19,13 @@ func growDescriptorTable() {
 		_ = unix.Close(descriptor)
 	}
 }
+
+// fitMaxConnections returns Config.MaxConnections, lowered so that half of the descriptors are left for files and peers.
+func (n *Node) fitMaxConnections() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || limit.Cur/2 >= uint64(n.Config.MaxConnections) {
+		return n.Config.MaxConnections
+	}
+	n.Logger.Warn("lowered --max-connections to half of RLIMIT_NOFILE; raise that with ulimit -n or LimitNOFILE", "max_connections", limit.Cur/2)
+	return int(limit.Cur / 2)
+}

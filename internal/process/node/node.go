@@ -83,7 +83,7 @@ func (n *Node) Run(ctx context.Context) error {
 		ClientTLS:     clientTLS,
 		Auth:          &n.credentials.authority,
 		Admission: admission.NewController(admission.Config{
-			MaxConnections: n.Config.MaxConnections, ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
+			MaxConnections: n.fitMaxConnections(), ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
 		}),
 		AuthorizeConnection: n.credentials.authorizeConnection,
 	}

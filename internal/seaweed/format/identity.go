@@ -72,7 +72,8 @@ func (r *Replica) ReadDirectoryID() string {
 	return string(id)
 }
 
-// GetFingerprint identifies the .dat file in its present state, whatever its path and the name of its host. A copy has another.
+// GetFingerprint identifies the .dat file in its present state, whatever its mount point and the name of its host.
+// A copy has another, and so has the file after a change of its ctime, as by a rename or a chown.
 func (r *Replica) GetFingerprint() (string, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(r.file.Fd()), &status); err != nil {

@@ -53,7 +53,8 @@ func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Nee
 	}
 	attempt := func(server string) (int64, error) { return c.deleteAt(ctx, server, needle, found.writeHeader) }
 	size, failures := callHedged(found.servers, attempt, func(int64) {})
-	// A server that refuses has checked the cookie, and that of another replica may be damaged.
+	// A refusal goes first, because the cookie of another replica may be damaged. It does not prove the cookie: an erasure-coded
+	// volume also refuses a file that it cannot read. As after a 404, the caller's record of the delete includes the cookie.
 	for _, kind := range []error{ErrRefused, errWrongCookie, errUnexpectedReply} {
 		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, kind) }); index >= 0 {
 			return 0, failures[index]

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -48,7 +48,7 @@ type locations struct {
 // New returns a client, which the caller closes.
 func New() *Client {
 	return &Client{locations: map[uint32]locations{}, http: &http.Client{Transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: replyTimeout, ResponseHeaderTimeout: replyTimeout,
+		DialContext: (&dial.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: replyTimeout, ResponseHeaderTimeout: replyTimeout,
 		DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: locationLifetime,
 	}}}
 }
