@@ -164,11 +164,21 @@ func (v *volumePlanner) listPeerDisks(excluded metadata.ReplicaPlacement) []*dis
 	peers := make([]*disk, 0, replicaset.VoterCount)
 	for _, replica := range v.Replicas {
 		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID &&
-			v.FindSuccessor(replica.ID) == nil && !d.server.IsShadowed(v.Volume, replica.ID) {
+			v.FindSuccessor(replica.ID) == nil && !v.staysShadowed(replica, d.server) {
 			peers = append(peers, d)
 		}
 	}
 	return peers
+}
+
+// staysShadowed reports whether replica is still shadowed on its server once the running moves have ended.
+func (v *volumePlanner) staysShadowed(replica metadata.ReplicaPlacement, server *metadata.Server) bool {
+	if !server.IsShadowed(v.Volume, replica.ID) {
+		return false
+	}
+	settled := *v.Volume
+	settled.Replicas = slices.DeleteFunc(slices.Clone(v.Replicas), func(other metadata.ReplicaPlacement) bool { return v.FindSuccessor(other.ID) != nil })
+	return server.IsShadowed(&settled, replica.ID)
 }
 
 // getMoveSize returns the reservation of a new replica.
