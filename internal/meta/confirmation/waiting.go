@@ -39,7 +39,7 @@ func (s *Service) canConfirm(volume *metadata.Volume) replicaset.Predicate {
 	state := s.config.State
 	return func(index int) bool {
 		replica := volume.Replicas[index]
-		if server := state.Server(replica.Server); s.config.IsReachable(server.ID) && server.HasDisk(replica.Disk) && !server.IsShadowed(volume, replica.ID) {
+		if server := state.Server(replica.Server); s.config.IsReachable(server.ID) && server.HasDisk(replica.Disk) {
 			return true
 		}
 		return state.HasReplicaConfirmed(volume.ID, replica.ID)

@@ -30,8 +30,8 @@ func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
 	}
 }
 
-// reportTable has, by volume, what heartbeats have reported, so that they carry only changes.
-type reportTable map[uint32]*replicaReport
+// reportTable has, by volume and replica, what heartbeats have reported, so that they carry only changes.
+type reportTable map[[2]uint32]*replicaReport
 
 type replicaReport struct {
 	// status is what the metadata tier has, unless isReported is false.
@@ -51,10 +51,11 @@ func (t reportTable) markUnreported() {
 // those of statuses that are not reported, and of too many, those that were sent longest ago.
 func (t reportTable) selectChanged(statuses []ReplicaStatus, sequence uint64) (changed []*replicaReport, isComplete bool) {
 	for _, status := range statuses {
-		report := t[status.Volume]
+		name := [2]uint32{status.Volume, status.Replica}
+		report := t[name]
 		if report == nil {
 			report = new(replicaReport)
-			t[status.Volume] = report
+			t[name] = report
 		}
 		report.seenSequence = sequence
 		if status != report.status || !report.isReported {
@@ -63,7 +64,7 @@ func (t reportTable) selectChanged(statuses []ReplicaStatus, sequence uint64) (c
 		}
 	}
 	if len(t) > len(statuses) {
-		maps.DeleteFunc(t, func(_ uint32, report *replicaReport) bool { return report.seenSequence != sequence })
+		maps.DeleteFunc(t, func(_ [2]uint32, report *replicaReport) bool { return report.seenSequence != sequence })
 	}
 	isComplete = len(changed) <= maxHeartbeatLength
 	if !isComplete {

@@ -5,10 +5,11 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
 // A server opens only its first replica of a volume; see metadata.Server.IsShadowed. The others may have the last copy of
-// a file, so they answer ReadCopy, with the checks of any replica. They take no upload, repair nothing and report nothing.
+// a file, so they answer ReadCopy, with the checks of any replica. They take no upload, repair nothing, and report only their confirmation.
 
 func (m *Manager) OpenColocatedReplicas(volumeID uint32) []*Replica {
 	m.mutex.RLock()
@@ -30,6 +31,41 @@ func (m *Manager) OpenColocatedReplicas(volumeID uint32) []*Replica {
 		}
 	}
 	return m.colocated[volumeID]
+}
+
+// findReplica returns the open or colocated replica with the given ids, or nil.
+func (m *Manager) findReplica(volumeID, replicaID uint32) *Replica {
+	if r := m.Get(volumeID); r != nil && r.id == replicaID {
+		return r
+	}
+	for _, r := range m.OpenColocatedReplicas(volumeID) {
+		if r.id == replicaID {
+			return r
+		}
+	}
+	return nil
+}
+
+// describeColocatedReplicas returns the confirmations of the replicas that open shadows, and starts those that are due.
+// The volume may have no quorum without them, and no replica of an unconfirmed volume is removed.
+func (m *Manager) describeColocatedReplicas(open *Replica) (statuses []metaclient.ReplicaStatus) {
+	restartCount, serverID := m.session.GetRestartCount(), m.session.ServerID()
+	isColocated := func(member *protocol.VolumeMember) bool { return member.Server == serverID && member.Id != open.id }
+	if restartCount == 0 || !slices.ContainsFunc(open.Volume().Replicas, isColocated) {
+		return nil
+	}
+	for _, r := range m.OpenColocatedReplicas(open.volumeID) {
+		if r.confirmation.restartCount.Load() < restartCount {
+			r.StartLoading()
+			continue
+		}
+		stats := r.store.GetStats()
+		statuses = append(statuses, metaclient.ReplicaStatus{
+			Volume: r.volumeID, Replica: r.id, SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
+			MissingCount: protocol.UnknownMissingCount, MayHaveUncommitted: true, RestartCount: restartCount,
+		})
+	}
+	return statuses
 }
 
 func (m *Manager) listColocatedMembersLocked(volumeID uint32) (volume *protocol.Volume, members []*protocol.VolumeMember) {

@@ -129,8 +129,8 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	if m.isEmptyLearner(request.Volume, request.Replica) {
 		return new(protocol.ConfirmResponse), nil
 	}
-	r := m.Get(request.Volume)
-	if r == nil || r.id != request.Replica || !r.WaitUntilLoaded(ctx) || r.confirmation.restartCount.Load() < request.RestartCount {
+	r := m.findReplica(request.Volume, request.Replica)
+	if r == nil || !r.WaitUntilLoaded(ctx) || r.confirmation.restartCount.Load() < request.RestartCount {
 		return nil, rpc.Errorf(rpc.Unavailable, "replica %d of volume %d has not loaded its file states", request.Replica, request.Volume)
 	}
 	if request.Key == nil {

@@ -51,6 +51,7 @@ func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
 			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
 			CompactionFailed: r.status.compactionFailed.Load(),
 		}
+		statuses = append(statuses, m.describeColocatedReplicas(r)...)
 	}
 	return statuses
 }
