@@ -21,7 +21,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/test/knownbug"
 	"github.com/mosaic-lens/smalti/test/overlay"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
@@ -120,9 +119,7 @@ func TestCampaign(t *testing.T) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if issue, isKnown := findKnownFailure(seed, err); isKnown {
-			knownbug.ExpectFailure(t, issue, func(t require.TestingT) { require.NoError(t, err, "seed %d", seed) })
-		} else if err != nil {
+		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		} else {
 			passedCount++

@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -89,6 +90,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 			change.WaivedReplicas = append(change.WaivedReplicas, replica.ID)
 		}
 	}
+	change.IsMapLost = len(change.WaivedReplicas) > 0 && len(waiver.LostReplicas) >= replicaset.Quorum && state.HasMapWithoutHolder(status.Volume)
 	canConfirm := s.canConfirm(status.Volume)
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
 	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0

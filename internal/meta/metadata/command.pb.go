@@ -1321,6 +1321,8 @@ type VolumeChange struct {
 	WaivedReplicas []uint32 `protobuf:"varint,14,rep,packed,name=waived_replicas,json=waivedReplicas,proto3" json:"waived_replicas,omitempty"`
 	// With CLEAR_VOTER: the keys of which replica keeps uncommitted copies.
 	RetainedKeys []uint32 `protobuf:"varint,15,rep,packed,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	// With ACCEPT_LOSS: only lost disks have the map, which is a file of this import volume.
+	IsMapLost bool `protobuf:"varint,60,opt,name=is_map_lost,json=isMapLost,proto3" json:"is_map_lost,omitempty"`
 	// With LIMIT_EXPIRY.
 	Expiry        *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1418,6 +1420,13 @@ func (x *VolumeChange) GetRetainedKeys() []uint32 {
 		return x.RetainedKeys
 	}
 	return nil
+}
+
+func (x *VolumeChange) GetIsMapLost() bool {
+	if x != nil {
+		return x.IsMapLost
+	}
+	return false
 }
 
 func (x *VolumeChange) GetExpiry() *protocol.ExpiryMark {
@@ -1960,7 +1969,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\xec\x04\n" +
+	"\x1c_expected_started_move_count\"\x8c\x05\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1971,7 +1980,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
 	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\x12'\n" +
 	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\x12#\n" +
-	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\x123\n" +
+	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\x12\x1e\n" +
+	"\vis_map_lost\x18< \x01(\bR\tisMapLost\x123\n" +
 	"\x06expiry\x182 \x01(\v2\x1b.smalti.protocol.ExpiryMarkR\x06expiry\"\xd2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +

@@ -15,7 +15,7 @@ func (t transition) areAllDisksLost(volume *Volume) bool {
 }
 
 // publishImportLoss is publishVolume for an operator's waiver of an import volume or archive. next is nil if that drops it.
-func (t transition) publishImportLoss(previous, next *Volume) {
+func (t transition) publishImportLoss(previous, next *Volume, hasLostMap bool) {
 	source := previous.Import.Source
 	if state, parts := t.getImport(source); next == nil && (previous.Import.IsArchive || len(parts) == 1 || state.IsSwitched && previous.hasMap(state)) {
 		// Its recorded deletes are lost, and can be repeated only after the drop.
@@ -23,6 +23,13 @@ func (t transition) publishImportLoss(previous, next *Volume) {
 	}
 	t.publishVolume(previous, next)
 	current, parts := t.getImport(source)
+	if hasLostMap && current.GetIsSwitched() {
+		// Only the map translates the deletes since the cutover, so they must be repeated before the cutover is undone.
+		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
+		state := proto.CloneOf(current)
+		state.Revision, state.MapFile, state.MapVersion = state.Revision+1, 0, state.MapVersion+1
+		t.storeImportState(parts, state)
+	}
 	if previous.Import.IsArchive || current == nil || current.IsSwitched {
 		return
 	}
@@ -41,6 +48,12 @@ func (t transition) discardMap(current *protocol.ImportState, parts []*Volume) {
 func (v *Volume) hasMap(state *protocol.ImportState) bool {
 	mapPart, _ := protocol.UnpackFile(state.MapFile)
 	return v.ID == mapPart
+}
+
+// HasMapWithoutHolder reports whether volume has the map of a cutover, and no replica on a remaining disk holds it.
+func (s *State) HasMapWithoutHolder(volume *Volume) bool {
+	_, key := protocol.UnpackFile(volume.Import.GetMapFile())
+	return volume.Import.GetIsSwitched() && volume.hasMap(volume.Import) && slices.Contains(s.ListKeysWithoutHolder(volume.ID, key, 1), key)
 }
 
 // isMapLost reports whether a volume is cut over, and none of its import volumes has its map.

@@ -12,7 +12,8 @@ func (t transition) recordRestart(command *RecordRestart) {
 	for _, id := range command.Volumes {
 		if previous, _, err := t.lookUpVolume(id); err == nil && !previous.KeepsUncommitted {
 			volume := previous.cloneNextEpoch()
-			volume.State, volume.KeepsUncommitted = max(volume.State, Draining), true
+			volume.State = max(volume.State, Draining)
+			t.keepUncommitted(volume)
 			t.publishVolume(previous, volume)
 		}
 	}

@@ -160,7 +160,7 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		}
 	}
 	if previous.Import != nil && (change.Action == VolumeChange_ACCEPT_LOSS || volume == nil && t.areAllDisksLost(previous)) {
-		t.publishImportLoss(previous, volume)
+		t.publishImportLoss(previous, volume, change.IsMapLost)
 	} else {
 		t.publishVolume(previous, volume)
 	}
@@ -182,7 +182,9 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		return t.appendReplica(volume, change.Target,
 			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
 	case VolumeChange_REMOVE_REPLICA:
-		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
+		if change.KeepsUncommitted && t.version.Get() >= version.Cluster2 {
+			t.keepUncommitted(volume)
+		}
 		if replicaset.IsInitial(replica.ID) && (!change.KeepsUncommitted || replica.IsWaived) && t.version.Get() >= version.Cluster4 {
 			volume.ClearedVoters |= 1 << replica.ID
 		}

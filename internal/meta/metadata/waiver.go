@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // acceptLoss applies VolumeChange_ACCEPT_LOSS to a volume that is not published yet.
@@ -29,6 +30,17 @@ func (v *Volume) clearVoter(replicaID uint32, retainedKeys []uint32) {
 	if delete(v.RetainedKeys, replicaID); len(v.RetainedKeys) == 0 {
 		v.RetainedKeys = nil
 	}
+}
+
+// keepUncommitted sets KeepsUncommitted of a volume that is not published yet. While it was not set, every removed
+// voter had reported no uncommitted copy, which ClearedVoters does not record below cluster version 4.
+func (t transition) keepUncommitted(volume *Volume) {
+	if !volume.KeepsUncommitted && t.version.Get() >= version.Cluster4 {
+		for _, id := range volume.ListUnclearedVoters() {
+			volume.clearVoter(id, nil)
+		}
+	}
+	volume.KeepsUncommitted = true
 }
 
 // IsVoterCleared reports whether ClearedVoters has replicaID.

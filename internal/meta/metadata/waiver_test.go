@@ -29,6 +29,14 @@ func TestRemovedVoterIsClearedOnlyFromClusterVersion4(t *testing.T) {
 	require.Empty(t, moveFirstReplica(t, version.Cluster4).Volume(1).ListUnclearedVoters())
 }
 
+func TestRestartClearsVotersThatWereRemovedWithoutUncommittedCopies(t *testing.T) {
+	c := moveFirstReplica(t, version.Cluster3)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster4), CheckedIndex: c.Index()}))
+	c.Apply(&metadata.RecordRestart{Volumes: []uint32{1}})
+	require.True(t, c.Volume(1).KeepsUncommitted)
+	require.Empty(t, c.Volume(1).ListUnclearedVoters())
+}
+
 func TestWaiverExcusesOnlyItsReplicasAndOutlastsASnapshot(t *testing.T) {
 	c := moveFirstReplica(t, version.Cluster4)
 	isFirst := func(index int) bool { return index == 0 }

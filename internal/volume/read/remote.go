@@ -82,7 +82,8 @@ func (r Reader) OpenRemote(ctx context.Context, key uint32, record *protocol.Fil
 	case acceptsAgreement && request.Digest == nil:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; a copy without proof is served once all replicas answer with equal copies; %s; "+
 			"if the copies differ, delete the file with smalti rm", err, readstate.DescribeWaiver(r.VolumeID()))
-	case len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
+	case r.Volume().IsWaived && len(record.Holders) == 0,
+		len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; only lost disks had this file, and the repair of its volume waits until you delete it with smalti rm", err)
 	default:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; %s", err, readstate.DescribeWaiver(r.VolumeID()))

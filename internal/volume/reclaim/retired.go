@@ -215,11 +215,14 @@ func (s *Service) waitForFileStates(d *replica.Disk, id storage.ReplicaID) (*pro
 // It reports nothing for a store that may lack copies which it once had: one with a read fault, or on an outdated disk.
 func (s *Service) reportClearedVoter(d *replica.Disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) (isDeferred bool, err error) {
 	id := store.ID()
-	if !states.Volume.GetKeepsUncommitted() || states.Volume.IsRebuilt() || !replicaset.IsInitial(id.Replica) || d.IsDiverged(id.Volume) {
+	if len(states.Volume.GetReplicas()) == 0 || states.Volume.Import != nil || states.Volume.IsRebuilt() || !replicaset.IsInitial(id.Replica) || d.IsDiverged(id.Volume) {
 		return false, nil
 	}
-	if s.config.Version.Get() < version.Cluster4 {
+	if s.config.Version.Get() < version.Cluster4 { // A restart of a majority, or the removal of another voter, may yet set KeepsUncommitted.
 		return true, nil
+	}
+	if !states.Volume.KeepsUncommitted {
+		return false, nil
 	}
 	stored, _, err := store.ListAllKeys()
 	if retained := stored.Subtract(states.Committed).Subtract(states.Deleted); err == nil && retained.Count() <= protocol.MaxRetainedKeyCount {
