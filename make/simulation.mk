@@ -12,3 +12,7 @@ simulate-system-seed: ## Replay SEED of that simulation; SIMULATION_FLAGS="-logs
 .PHONY: simulate-system-day
 simulate-system-day: ## Simulate 24 hours of faults in the cluster of SEED
 	$(SIMULATE_SYSTEM) -run TestReplay -replay -simulated-time 24h $(SIMULATION_FLAGS)
+
+.PHONY: simulate-system-mutations
+simulate-system-mutations: ## Reintroduce 20 fixed bugs, and report the first seed that finds each; fail if over 9 are missed
+	$(SIMULATE_SYSTEM) -run 'TestMutations$$' -mutation-seeds 300 -max-missed-bugs 9 $(SIMULATION_FLAGS)

@@ -28,6 +28,8 @@ type answer struct {
 	kind requestKind
 	// route is the address of a node, or goClientRoute.
 	route string
+	// header has the request's headers, if any.
+	header http.Header
 	// file is nil if the request failed before it had an id.
 	file *file
 	// before is the state of file when the request was sent.
@@ -90,12 +92,14 @@ func (s *simulation) recordAnswer(a *answer) *answer {
 		f.history = slices.Delete(f.history, maxHistoryLength/2, maxHistoryLength/2+1)
 	}
 	switch {
-	case a.reportsPresence() && a.content != nil:
-		f.savedContent = a.content
+	case a.reportsPresence() && a.content != nil && f.savedContent == nil:
+		f.savedContent, f.savedRound = a.content, s.round
 	case a.reportsAbsence() && a.before.savedContent != nil:
 		f.vanishedRound = s.round
 	}
 	switch a.status {
+	case http.StatusConflict:
+		f.conflictRound = s.round
 	case http.StatusCreated:
 		s.monitor.emitEvent(uploadAcknowledged, s.findMachine(a.route))
 	case http.StatusAccepted:

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -90,6 +91,12 @@ type storedCopy struct {
 }
 
 func (c storedCopy) String() string { return c.server.address + c.path }
+
+// getVolumeID returns 0 for a copy outside a replica, as in a journal.
+func (c storedCopy) getVolumeID() (volume uint32) {
+	_, _ = fmt.Sscanf(c.path, "/data/%d-", &volume)
+	return volume
+}
 
 // scanDisks returns the copies on the volume servers' disks, by content.serial.
 func (s *simulation) scanDisks() map[uint64][]storedCopy {

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/command/cli"
 )
@@ -22,9 +27,11 @@ func injectImport(s *simulation, _ *machine) bool {
 	}
 	if s.old == nil { // Another injection may have started it meanwhile.
 		s.startOldCluster()
-		s.addOldVolume()
-		if !s.drawOneIn(3) {
-			_ = s.runAdmin(10*time.Second, "forward %s", oldClusterAddress)
+		for range 1 + s.random.IntN(maxOldVolumeCount) {
+			s.addOldVolume()
+		}
+		if !s.drawOneIn(3) && s.runAdmin(10*time.Second, "forward %s", oldClusterAddress) == nil && !s.old.mayStopForwarding {
+			s.requireSyncedSetting(oldClusterAddress)
 		}
 	}
 	if len(s.old.volumes) < maxOldVolumeCount && s.drawOneIn(3) {
@@ -34,24 +41,27 @@ func injectImport(s *simulation, _ *machine) bool {
 		for range 1 + s.random.IntN(20) {
 			s.addOldFile(volume)
 		}
+		s.deleteAtSource(volume)
 		if s.drawOneIn(3) {
 			volume.markReadOnly()
 		}
 	}
-	return s.runImporter(drawElement(s, []time.Duration{s.drawDuration(200 * time.Millisecond), 20 * time.Second, 20 * time.Second})) == nil
+	return s.runImporter(drawElement(s, []time.Duration{s.drawDuration(200 * time.Millisecond), 20 * time.Second, 20 * time.Second}), "") == nil
 }
 
 func (v *oldVolume) markReadOnly() {
 	if !v.isReadOnly {
-		v.MarkReadOnly()
+		for _, replica := range v.replicas {
+			replica.MarkReadOnly()
+		}
 		v.isReadOnly = true
 	}
 }
 
-func (s *simulation) runImporter(timeout time.Duration) error {
+func (s *simulation) runImporter(timeout time.Duration, liveIDsPath string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	command := cli.ImportCommand{Directories: []string{s.old.directory}}
+	command := cli.ImportCommand{Directories: []string{s.old.directory}, LiveIDs: liveIDsPath}
 	command.Metadata, command.LocalAddress = s.metadataAddresses, s.application.endpoint
 	var err error
 	s.logf("smalti import")
@@ -67,11 +77,28 @@ var _ = register(&invariants, invariant{name: "Imported", checkConverged: func(s
 		return nil
 	}
 	listing, err := callMetadata(s, protocol.ListImports, new(protocol.ListImportsRequest))
-	if err != nil || len(filterElements(listing.Imports, (*protocol.ImportSummary).GetIsSwitched)) == len(s.old.volumes) {
+	if err != nil || countCutovers(listing) == len(s.old.volumes) {
 		return err
 	}
 	for _, volume := range s.old.volumes {
 		volume.markReadOnly()
 	}
-	return errors.Join(errors.New("a volume is not cut over"), s.runImporter(20*time.Second))
+	if err = s.runImporter(20*time.Second, ""); strings.Contains(fmt.Sprint(err), "files were refused") {
+		err = s.runImporter(20*time.Second, s.writeLiveIDs())
+	}
+	return errors.Join(errors.New("a volume is not cut over"), err)
 }})
+
+// writeLiveIDs writes the list that decides the conflicts between old replicas.
+func (s *simulation) writeLiveIDs() (path string) {
+	var ids []string
+	for _, f := range s.old.storedFiles {
+		ids = append(ids, f.id+"\n")
+	}
+	for _, volume := range s.old.volumes { // A list without any id of a volume decides nothing in it.
+		ids = append(ids, fileid.Needle{Volume: volume.replicas[0].ID, Key: uint64(volume.fileCount) + 1, Cookie: 1}.String()+"\n")
+	}
+	slices.Sort(ids)
+	require.NoError(s.t, os.WriteFile("live-ids.txt", []byte(strings.Join(ids, "")), 0o600))
+	return "live-ids.txt"
+}

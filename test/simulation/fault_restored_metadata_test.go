@@ -19,9 +19,14 @@ func (s *simulation) restoreMetadata(atOutage func()) {
 	for _, m := range restored {
 		backups = append(backups, m.disks[0].copyDevice(vfs.DropUnsynced))
 	}
-	s.sleepDuringFault()
-	s.waitForEvent(drawElement(s, []eventKind{uploadAcknowledged, deleteAcknowledged}), time.Second)
-	stopped := drawElement(s, [][]*machine{restored, nodes, s.machines, s.machines})
+	stopped := s.machines
+	if s.drawOneIn(2) { // The power fails before any server has stored a later position of the log.
+		s.uploadNewFile()
+	} else {
+		s.sleepDuringFault()
+		s.waitForEvent(drawElement(s, []eventKind{uploadAcknowledged, deleteAcknowledged}), time.Second)
+		stopped = drawElement(s, [][]*machine{restored, nodes, s.machines, s.machines})
+	}
 	s.logf("%v lose power, and %v are restored", stopped, restored)
 	atOutage()
 	restarts := s.startOutages(stopped)

@@ -47,10 +47,16 @@ type file struct {
 type fileState struct {
 	// savedContent was acknowledged or read.
 	savedContent *content
+	// savedRound is the round in which savedContent was set.
+	savedRound *round
 	// mayBeDeleted is set when a delete is sent, and isDeleted when it is acknowledged.
 	mayBeDeleted, isDeleted bool
 	// vanishedRound is the last round in which the saved file was reported as absent.
 	vanishedRound *round
+	// conflictRound is the last round in which an upload got 409.
+	conflictRound *round
+	// isDeletedAtSource is set if the delete was sent directly to SeaweedFS.
+	isDeletedAtSource bool
 }
 
 // addFile records that id was issued.

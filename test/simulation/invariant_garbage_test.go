@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,8 +22,8 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 			for _, c := range f.contents {
 				// An imported file with a recorded delete keeps its space until another pass.
 				if f.isDeleted && !f.isImported && len(copies[c.serial]) > 0 {
-					volume := f.volume // The Go client may have sent the content to another id first, and deleted that.
-					_, _ = fmt.Sscanf(copies[c.serial][0].path, "/data/%d-", &volume)
+					// The Go client may have sent the content to another id first, and deleted that.
+					volume := cmp.Or(copies[c.serial][0].getVolumeID(), f.volume)
 					examples[volume] = fmt.Errorf("the deleted file %s remains in %v", f.id, copies[c.serial])
 				}
 			}

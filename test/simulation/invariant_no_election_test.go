@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -19,6 +21,7 @@ var _ = register(&invariants, invariant{name: "No election", checkAnswer: func(s
 	case isMetadataRequest && (hasFailed || delay >= maxMetadataDelay):
 		return fmt.Errorf("a metadata node of the majority fails, or is late, after %v", delay)
 	case a.kind == uploadRequest && a.file != nil: // Competing contents may split the votes, and the volume may be sealed.
+	case strings.Contains(a.errorText, rpc.ImportableMarker): // A conditional delete must wait for the end of the import.
 	case hasFailed && (a.route == goClientRoute || a.route == gatewayAddress):
 		return errors.New("a call with failover fails under tolerated faults")
 	}

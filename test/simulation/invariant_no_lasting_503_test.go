@@ -31,6 +31,9 @@ var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: 
 	})
 }})
 
+// undecidedText is in the refusal of a file whose content a rebuild could not prove.
+const undecidedText = "a copy without proof"
+
 // forgetVerifiedFiles makes the next check read every file again.
 func (s *simulation) forgetVerifiedFiles() {
 	for _, f := range s.files {
@@ -42,7 +45,9 @@ func (s *simulation) forgetVerifiedFiles() {
 // Until disks lose data, only a file that two initial voters store may need a delete.
 func (s *simulation) resolveUndecidedFile(refusal *answer) {
 	f := refusal.file
-	if isNeeded := f.savedContent != nil && !f.mayBeDeleted; isNeeded || !strings.Contains(refusal.errorText, "smalti rm") {
+	// A rebuild cannot tell which of competing contents was saved, if the outage preceded the commit mark.
+	mayLackMark := len(f.contents) > 1 && f.savedRound == s.round && s.round.severity == disaster && strings.Contains(refusal.errorText, undecidedText)
+	if isNeeded := f.savedContent != nil && !f.mayBeDeleted && !mayLackMark; isNeeded || !strings.Contains(refusal.errorText, "smalti rm") {
 		return
 	}
 	if s.mayHaveLostCopies || replicaset.HasUploadQuorum(s.countVotersWithCopy(f)) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,16 +22,18 @@ const (
 	endReservedVolume = 8_000_000
 )
 
-// oldCluster is a SeaweedFS master and its only volume server. Its volumes are real files, which the importer reads.
+// oldCluster is a SeaweedFS master and its volume servers, behind one address. Their replicas are real files, which the importer reads.
 type oldCluster struct {
 	directory string
 	volumes   []*oldVolume
 	// storedFiles has those that SeaweedFS serves.
 	storedFiles map[fileKey]*file
+	// mayStopForwarding is set while an "admin forward --stop" may still take effect.
+	mayStopForwarding bool
 }
 
 type oldVolume struct {
-	*oldvolume.Volume
+	replicas   []*oldvolume.Volume
 	fileCount  uint32
 	isReadOnly bool
 }
@@ -48,7 +51,11 @@ func (s *simulation) startOldCluster() {
 
 func (s *simulation) addOldVolume() {
 	id := endReservedVolume - 1 - uint32(len(s.old.volumes))
-	s.old.volumes = append(s.old.volumes, &oldVolume{Volume: oldvolume.Create(s.t, s.old.directory, id, oldvolume.Options{})})
+	volume, replicaCount := new(oldVolume), 1+s.random.IntN(3)
+	for index := range replicaCount {
+		volume.replicas = append(volume.replicas, oldvolume.Create(s.t, fmt.Sprint(s.old.directory, "/", index), id, oldvolume.Options{Replication: byte(replicaCount - 1)}))
+	}
+	s.old.volumes = append(s.old.volumes, volume)
 }
 
 func (s *simulation) addOldFile(volume *oldVolume) {
@@ -56,8 +63,11 @@ func (s *simulation) addOldFile(volume *oldVolume) {
 	body := s.newContent()
 	body.openUploadCount++
 	f := &file{
-		id:      volume.Put(oldvolume.File{Key: uint64(volume.fileCount), Cookie: s.random.Uint32() | 1, Content: body.getBytes()}),
-		fileKey: fileKey{volume.ID, volume.fileCount}, fileState: fileState{savedContent: body}, contents: []*content{body}, isImported: true,
+		fileKey: fileKey{volume.replicas[0].ID, volume.fileCount}, fileState: fileState{savedContent: body}, contents: []*content{body}, isImported: true,
+	}
+	upload := oldvolume.File{Key: uint64(volume.fileCount), Cookie: s.random.Uint32() | 1, Content: body.getBytes()}
+	for _, replica := range volume.replicas {
+		f.id = replica.Put(upload)
 	}
 	s.files, s.filesByKey[f.fileKey], s.old.storedFiles[f.fileKey] = append(s.files, f), f, f
 }
@@ -85,9 +95,41 @@ func (s *simulation) serveOldFile(w http.ResponseWriter, r *http.Request) {
 	case s.old.getVolume(f.volume).isReadOnly:
 		w.WriteHeader(http.StatusInternalServerError)
 	default:
-		s.old.getVolume(f.volume).Delete(needle.Key)
-		delete(s.old.storedFiles, f.fileKey)
+		s.deleteOldFile(f)
 		w.WriteHeader(http.StatusAccepted)
+	}
+}
+
+// deleteOldFile may coincide with a vacuum, or precede one. One of several replicas may lose the delete, since SeaweedFS syncs none.
+func (s *simulation) deleteOldFile(f *file) {
+	replicas := s.old.getVolume(f.volume).replicas
+	applying := replicas
+	if len(replicas) > 1 && s.drawOneIn(4) {
+		applying = drawSubset(s, replicas, len(replicas)-1)
+	}
+	isDuringVacuum, isBeforeVacuum := s.drawOneIn(4), s.drawOneIn(4)
+	s.logf("%d of %d old replicas delete %s, during a vacuum: %t, before one: %t", len(applying), len(replicas), f.id, isDuringVacuum, isBeforeVacuum)
+	for _, replica := range replicas {
+		switch {
+		case !slices.Contains(applying, replica):
+		case isDuringVacuum:
+			replica.DeleteDuringVacuum(uint64(f.key))
+		default:
+			replica.Delete(uint64(f.key))
+		}
+		if isBeforeVacuum {
+			replica.Vacuum()
+		}
+	}
+	delete(s.old.storedFiles, f.fileKey)
+}
+
+// deleteAtSource sends some deletes directly to SeaweedFS, so that only a later pass learns of them.
+func (s *simulation) deleteAtSource(volume *oldVolume) {
+	stored := filterElements(s.files, func(f *file) bool { return s.old.storedFiles[f.fileKey] != nil && s.old.getVolume(f.volume) == volume })
+	for _, f := range drawSubset(s, stored, s.random.IntN(5)) {
+		s.deleteOldFile(f)
+		f.mayBeDeleted, f.isDeleted, f.isDeletedAtSource = true, true, true
 	}
 }
 

@@ -29,6 +29,8 @@ type fault struct {
 	severity severity
 	// needsDeterminism is set if the fault needs harness.IsDeterministic.
 	needsDeterminism bool
+	// isLasting is set by newLastingFault.
+	isLasting bool
 	// roles has those of the possible targets. nil means any.
 	roles []role
 	// inject returns when the fault has ended, and reports whether it took effect.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 )
 
 var _ = register(&remedies, remedy{name: "accept the loss", pattern: regexp.MustCompile(`smalti admin accept-loss ?(\d*)`), priority: 50, apply: acceptLoss})
@@ -44,7 +45,11 @@ func (s *simulation) repeatDelete(f *file) error {
 	if !f.isDeleted || !s.round.mayHaveLostRequests() {
 		return nil
 	}
-	if a := s.deleteFile(f, goClientRoute); !a.isSuccess() && !a.reportsAbsence() && !strings.Contains(a.errorText, "the file is deleted") {
+	a := s.deleteFile(f, goClientRoute)
+	if strings.Contains(a.errorText, scheduler.ErrNoTarget.Error()) { // The record of the delete needs three servers, so the lost ones come first.
+		return errNotApplicable
+	}
+	if !a.isSuccess() && !a.reportsAbsence() && !strings.Contains(a.errorText, "the file is deleted") {
 		return fmt.Errorf("the repeated delete has no effect: %v", a)
 	}
 	return nil

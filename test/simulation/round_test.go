@@ -25,6 +25,8 @@ type round struct {
 	// hasWipedServer limits the round to one lost volume disk. A second one could have the next replica of a volume.
 	hasWipedServer bool
 	absentServers
+	// endLastingFault checks and ends the round's lasting fault. It is nil without one.
+	endLastingFault func()
 	// appliedRemedies has the names of those that have succeeded.
 	appliedRemedies map[string]bool
 }
@@ -42,6 +44,10 @@ func (s *simulation) runRound(index int) {
 	s.round = &round{appliedRemedies: map[string]bool{}, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
 		drawSubset(s, s.listMachines(metadataRole), len(s.metadataAddresses)/2), drawSubset(s, s.listMachines(volumeRole), 1),
 	)}
+	if first.isLasting {
+		s.round.severity = transient
+	}
+	s.maxSeverity = max(s.maxSeverity, s.round.severity)
 	maxSeverity := s.round.severity
 	if maxSeverity == disaster {
 		maxSeverity = transient
@@ -57,7 +63,11 @@ func (s *simulation) runRound(index int) {
 	hasFirstEnded := false
 	sequences := []<-chan struct{}{s.startTask(func() {
 		s.sleepUpTo((endTime - harness.GetElapsed()) * 2 / 3)
-		s.injectFault(first)
+		if first.severity == disaster {
+			s.injectDisaster(first)
+		} else {
+			s.injectFault(first)
+		}
 		hasFirstEnded = true
 	})}
 	isOver := func() bool {
@@ -72,6 +82,11 @@ func (s *simulation) runRound(index int) {
 	}
 	s.waitForTasks(sequences...)
 	stopWorkload()
+	if s.round.endLastingFault != nil {
+		s.logf("all faults but the lasting one have ended")
+		s.round.endLastingFault()
+		s.round.endLastingFault = nil
+	}
 	s.logf("the faults have ended")
 	s.waitForConvergence()
 	for _, promise := range invariants {
@@ -94,6 +109,10 @@ func (s *simulation) injectFault(f fault) {
 			target = source
 		}
 	}
+	s.injectFaultAt(f, target)
+}
+
+func (s *simulation) injectFaultAt(f fault, target *machine) {
 	s.logf("begin %s, %s", f.name, target)
 	hasEffect := f.inject(s, target)
 	s.logf("end   %s, %s, with effect: %t", f.name, target, hasEffect)
@@ -151,7 +170,7 @@ func (s *simulation) waitUntilResolved(check func() error) {
 			s.logState()
 			s.failf("no convergence in %v: %s", convergenceTimeout, summarizeErrors(err.Error()))
 		}
-		if s.round.severity == disaster && now > remedyTime {
+		if s.round.severity == disaster && s.round.endLastingFault == nil && now > remedyTime {
 			appliedCount := len(s.round.appliedRemedies)
 			if s.applyRemedy(err.Error()); len(s.round.appliedRemedies) > appliedCount {
 				startTime = harness.GetElapsed()

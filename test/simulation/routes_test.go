@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 
@@ -29,9 +30,9 @@ func (s *simulation) drawRoute(f *file) string {
 func (s *simulation) sendHTTP(a *answer, method, path string, body []byte) (reply []byte) {
 	s.runUnlocked(func() {
 		var location string
-		a.status, reply, location = s.exchangeHTTP(method, "http://"+a.route+"/"+path, body)
+		a.status, reply, location = s.exchangeHTTP(method, "http://"+a.route+"/"+path, a.header, body)
 		if a.status == http.StatusTemporaryRedirect {
-			a.status, reply, _ = s.exchangeHTTP(method, location, body)
+			a.status, reply, _ = s.exchangeHTTP(method, location, a.header, body)
 		}
 	})
 	if !a.isSuccess() {
@@ -43,11 +44,12 @@ func (s *simulation) sendHTTP(a *answer, method, path string, body []byte) (repl
 }
 
 // exchangeHTTP must run unlocked. After a transport error, it returns the status 0 and the error's text.
-func (s *simulation) exchangeHTTP(method, url string, body []byte) (status int, reply []byte, location string) {
+func (s *simulation) exchangeHTTP(method, url string, header http.Header, body []byte) (status int, reply []byte, location string) {
 	request, err := http.NewRequest(method, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, []byte(err.Error()), ""
 	}
+	maps.Copy(request.Header, header)
 	response, err := s.httpClient.Do(request)
 	if err != nil {
 		return 0, []byte(err.Error()), ""

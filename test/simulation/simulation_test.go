@@ -35,7 +35,9 @@ type simulation struct {
 	cluster
 	fileSet
 	round *round
-	old   *oldCluster // nil before the first import.
+	// maxSeverity is that of all rounds so far.
+	maxSeverity severity
+	old         *oldCluster // nil before the first import.
 	// trace digests every answer and fault with its time.
 	trace     hash.Hash64
 	hasFailed bool

@@ -11,14 +11,17 @@ import (
 	"time"
 )
 
-const noDeadline = time.Duration(math.MaxInt64)
+const (
+	noDeadline          = time.Duration(math.MaxInt64)
+	windowProbeInterval = 10 * time.Millisecond
+)
 
 type segment struct {
 	data        []byte
 	arrivalTime time.Duration
 }
 
-// conn is one end of a connection, with at most one Read at a time. Writes never block. It implements
+// conn is one end of a connection, with at most one Read at a time. Only a receive window blocks writes. It implements
 // admission.Socket. Its times are those of GetElapsed, because the two ends have different clocks.
 type conn struct {
 	owner        *Endpoint
@@ -84,10 +87,26 @@ func (c *conn) waitForChange(wakeTime time.Duration) {
 	}
 }
 
+func (c *conn) isReceiveWindowFullLocked() bool {
+	freeBytes := c.owner.host.receiveWindowBytes
+	if freeBytes == 0 || c.isClosed {
+		return false
+	}
+	for _, unread := range c.incoming {
+		freeBytes -= len(unread.data)
+	}
+	return freeBytes <= 0
+}
+
 func (c *conn) Write(data []byte) (int, error) {
 	network := c.owner.network
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
+	for !c.isClosed && c.peer.isReceiveWindowFullLocked() {
+		network.mutex.Unlock()
+		time.Sleep(windowProbeInterval)
+		network.mutex.Lock()
+	}
 	if c.isClosed {
 		return 0, net.ErrClosed
 	}

@@ -84,6 +84,8 @@ func (n *Network) BlockCalls(caller, target *Endpoint) {
 type host struct {
 	id           int
 	extraLatency time.Duration
+	// receiveWindowBytes is 0 for no limit.
+	receiveWindowBytes int
 }
 
 // Endpoint has the sockets of one process. It implements net.Listener and dial.Connector.
@@ -130,6 +132,13 @@ func (e *Endpoint) AddLatency(latency time.Duration) {
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
 	e.host.extraLatency += latency
+}
+
+// SetReceiveWindow blocks the writes to the host while their connection has sizeBytes of unread data. 0 removes the limit.
+func (e *Endpoint) SetReceiveWindow(sizeBytes int) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	e.host.receiveWindowBytes = sizeBytes
 }
 
 // ResetConnections closes both ends of the connections of e, also over a cut link, and drops their data.

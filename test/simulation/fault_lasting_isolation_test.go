@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+const (
+	// maxStallReportDelay allows for the recovery from the other faults, and the 30 s of docs/scheduling.md.
+	maxStallReportDelay = 90 * time.Second
+	stallPollInterval   = 15 * time.Second
+)
+
+// A server that reaches no other one becomes the target of moves. They must be reported as stalled, also while clients delete files.
+var _ = register(&faults, newLastingFault("lasting isolation", func(s *simulation, target *machine) func() {
+	restoreLinks := s.isolateServer(target)
+	return func() {
+		defer restoreLinks()
+		_ = s.runAdmin(10*time.Second, "drain %s --no-wait", drawElement(s, s.listOtherServers(target)))
+		s.sleep(stallPollInterval)
+		for deadline := harness.GetElapsed() + maxStallReportDelay; harness.GetElapsed() < deadline; s.sleep(stallPollInterval) {
+			volumes := s.listUnreportedStalls(target)
+			files := filterElements(s.listLiveFiles(), func(f *file) bool { return slices.Contains(volumes, f.volume) })
+			if len(files) == 0 {
+				return
+			}
+			s.deleteFile(drawElement(s, files), gatewayAddress)
+		}
+		s.logState()
+		s.failf("Stalls: no move to %s is reported as stalled after %v", target, maxStallReportDelay)
+	}
+}))
+
+// listUnreportedStalls returns the volumes whose move to target lacks files, or nil once any is reported as stalled.
+func (s *simulation) listUnreportedStalls(target *machine) (ids []uint32) {
+	volumes, _ := s.listVolumes()
+	for _, volume := range volumes {
+		for _, replica := range volume.Replicas {
+			switch {
+			case replica.Address != target.address:
+			case replica.Stalled:
+				return nil
+			case replica.Replaces != 0 && replica.MissingFileCount > 0:
+				ids = append(ids, volume.Id)
+			}
+		}
+	}
+	return ids
+}

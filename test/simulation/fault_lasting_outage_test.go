@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+)
+
+// One server misses uploads. At the instant of its return, another one fails, and disks may change servers.
+var _ = register(&faults, newLastingFault("lasting outage", func(s *simulation, target *machine) func() {
+	others := drawSubset(s, s.listOtherServers(target), maxVolumeServerCount)
+	restoreLinks := s.isolateServer(others[0])
+	s.sleepUpTo(2 * repairGracePeriod)
+	checkAndEnd := s.beginLastingOutage(target)
+	if !s.drawOneIn(3) {
+		s.moveDisks(others[1:3], others[0])
+	}
+	restoreLinks()
+	return checkAndEnd
+}))
+
+// beginLastingOutage stops target. Every file must become readable without it.
+func (s *simulation) beginLastingOutage(target *machine) (checkAndEnd func()) {
+	restorePower := s.cutPower(target)
+	return func() {
+		copies := s.scanDisks()
+		files := filterElements(s.listLiveFiles(), func(f *file) bool { // Swapped disks may have brought target two replicas.
+			stopped := filterElements(copies[f.savedContent.serial], func(c storedCopy) bool { return c.server == target })
+			return len(slices.CompactFunc(stopped, func(a, b storedCopy) bool { return a.disk == b.disk })) < replicaset.Quorum
+		})
+		s.logf("reading the files without %s", target)
+		s.waitUntilResolved(func() error {
+			if s.hasFencedDisk() { // A rebuild may go without one server, so target is the second that is absent.
+				return nil
+			}
+			return s.readFiles(files)
+		})
+		restorePower()
+	}
+}
+
+func (s *simulation) hasFencedDisk() bool {
+	status, _ := callMetadata(s, protocol.GetClusterStatus, new(protocol.Empty))
+	for _, server := range status.GetServers() {
+		for _, d := range server.Disks {
+			if strings.Contains(d.Reason, "fenced") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// moveDisks mounts the disks of sources at destination, and gives sources new ones.
+func (s *simulation) moveDisks(sources []*machine, destination *machine) {
+	s.logf("moving the disks of %v to %s", sources, destination)
+	defer s.cutPower(append([]*machine{destination}, sources...)...)()
+	for _, source := range sources {
+		destination.disks = append(destination.disks, source.disks...)
+		for index := range source.disks {
+			source.disks[index] = s.newDisk()
+		}
+	}
+}
