@@ -66,8 +66,9 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 && (t.hasUndeclaredRebuild() || len(t.listLostMaps()) > 0) {
 		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
 	}
-	if command.SuspendsCutovers {
-		t.importSettings.Store(importphase.SuspendCutovers(t.importSettings.Load()))
+	if settings := importphase.SuspendCutovers(t.importSettings.Load()); command.SuspendsCutovers && settings != nil {
+		settings.Revision++ // The catalogs carry it to a rebuild.
+		t.importSettings.Store(settings)
 	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()
