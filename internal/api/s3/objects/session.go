@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -94,7 +95,10 @@ func (s *Session) runAuthorized(ctx context.Context, bucketName string, required
 			err = attempt()
 			isRefused = errors.Is(err, errNoSuchAccessKey)
 		}
-		if !isRefused || !s.isKeyCached {
+		if isRefused && s.IsAnonymous() && bucketName != "" {
+			_, lookupErr := s.store.loadBucket(ctx, bucketName, nil) // S3 reports a missing bucket to anyone.
+			return cmp.Or(lookupErr, err)
+		} else if !isRefused || !s.isKeyCached {
 			return err
 		}
 		if err := s.loadAccessKey(ctx, s.accessKey.Id); err != nil {

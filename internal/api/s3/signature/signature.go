@@ -3,7 +3,6 @@
 package signature
 
 import (
-	"crypto/subtle"
 	"net/http"
 	"net/mail"
 	"net/url"
@@ -23,6 +22,8 @@ const (
 type Signature struct {
 	AccessKeyID  string
 	stringToSign []byte
+	// alternativeString is nil, or the other form of stringToSign that clients of version 2 use.
+	alternativeString []byte
 	// value is in the encoding of its version.
 	value string
 	// scope and timestamp are empty in version 2.
@@ -81,7 +82,7 @@ func ParseForm(fields map[string]string) (*Signature, error) {
 // Verify returns nil if the signature was made with secret.
 func (s *Signature) Verify(keys *KeyCache, secret string) error {
 	if s.scope == "" {
-		if subtle.ConstantTimeCompare(signV2(secret, s.stringToSign), []byte(s.value)) == 1 {
+		if isSignatureV2(s.value, secret, s.stringToSign) || s.alternativeString != nil && isSignatureV2(s.value, secret, s.alternativeString) {
 			return nil
 		}
 	} else if key := keys.getKey(secret, s.scope); key.isSignature(s.value, s.stringToSign) {

@@ -36,7 +36,9 @@ func parseHeaderV2(r *http.Request, query url.Values, virtualBucket, parameters 
 	if r.Header["X-Amz-Date"] == nil {
 		date = r.Header.Get("Date")
 	}
-	return &Signature{AccessKeyID: accessKeyID, value: value, stringToSign: buildStringV2(r, query, virtualBucket, date)}, nil
+	s := &Signature{AccessKeyID: accessKeyID, value: value}
+	s.setStringsV2(r, query, virtualBucket, date)
+	return s, nil
 }
 
 func parseQueryV2(r *http.Request, query url.Values, virtualBucket string, now time.Time) (*Signature, error) {
@@ -48,11 +50,23 @@ func parseQueryV2(r *http.Request, query url.Values, virtualBucket string, now t
 		return nil, err
 	}
 	copyAmzParameters(r.Header, query)
-	stringToSign := buildStringV2(r, query, virtualBucket, query.Get("Expires"))
-	return &Signature{AccessKeyID: query.Get("AWSAccessKeyId"), value: query.Get("Signature"), stringToSign: stringToSign}, nil
+	s := &Signature{AccessKeyID: query.Get("AWSAccessKeyId"), value: query.Get("Signature")}
+	s.setStringsV2(r, query, virtualBucket, query.Get("Expires"))
+	return s, nil
 }
 
-func buildStringV2(r *http.Request, query url.Values, virtualBucket, date string) []byte {
+func (s *Signature) setStringsV2(r *http.Request, query url.Values, virtualBucket, date string) {
+	resource := r.URL.EscapedPath()
+	if virtualBucket != "" {
+		resource = "/" + virtualBucket + resource
+	}
+	s.stringToSign = buildStringV2(r, query, resource, date)
+	if strings.Count(resource, "/") == 1 { // boto3 requests /BUCKET, but signs /BUCKET/.
+		s.alternativeString = buildStringV2(r, query, resource+"/", date)
+	}
+}
+
+func buildStringV2(r *http.Request, query url.Values, resource, date string) []byte {
 	text := fmt.Appendf(nil, "%s\n%s\n%s\n%s\n", r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), date)
 	var names []string
 	for name := range r.Header {
@@ -65,10 +79,7 @@ func buildStringV2(r *http.Request, query url.Values, virtualBucket, date string
 		// A parameter can have a line feed, with which it could absorb the next signed header.
 		text = appendLines(text, strings.ReplaceAll(name+":"+strings.Join(r.Header[CanonicalizeName(name)], ","), "\n", " "))
 	}
-	if virtualBucket != "" {
-		text = append(append(text, '/'), virtualBucket...)
-	}
-	text = append(text, r.URL.EscapedPath()...)
+	text = append(text, resource...)
 	separator := byte('?')
 	for _, name := range signedParametersV2 {
 		for _, value := range query[name] {
@@ -81,8 +92,8 @@ func buildStringV2(r *http.Request, query url.Values, virtualBucket, date string
 	return text
 }
 
-func signV2(secret string, message []byte) []byte {
+func isSignatureV2(value, secret string, message []byte) bool {
 	mac := hmac.New(sha1.New, []byte(secret))
 	mac.Write(message)
-	return base64.StdEncoding.AppendEncode(nil, mac.Sum(nil))
+	return hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(value))
 }
