@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	oldClusterAddress = "old.invalid:1"
+	oldClusterAddress = "127.9.9.9:1" // A name would need the real resolver.
 	// endReservedVolume is above the volume ids of many rebuilds. The old volumes have the ids just below it.
 	endReservedVolume = 8_000_000
 )
