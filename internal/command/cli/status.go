@@ -103,6 +103,9 @@ func printOverview(overview *statuspage.Overview) error {
 	for _, cause := range causes {
 		fmt.Println("  !", quoteText(cause))
 	}
+	for _, warning := range overview.Warnings {
+		fmt.Printf("%-8s %s\n", "Warning", quoteText(warning))
+	}
 	storage := overview.Storage.ClusterStatus
 	fmt.Println()
 	if !overview.IsCurrent {
@@ -134,7 +137,7 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	t.addRow()
 	t.addRow("ID", "VOLUME SERVER", "STATE", "RACK", "DISKS", "REPLICAS", "FREE", "CAPACITY")
-	slices.SortStableFunc(storage.Servers, func(a, b *protocol.ServerStatus) int { return cmp.Compare(a.Rack, b.Rack) })
+	slices.SortStableFunc(storage.Servers, func(a, b *protocol.ServerStatus) int { return cmp.Compare(formatRack(a), formatRack(b)) })
 	for _, server := range storage.Servers {
 		var total protocol.DiskDetail
 		diskCount := 0
@@ -147,10 +150,19 @@ func printOverview(overview *statuspage.Overview) error {
 			}
 		}
 		state := cmp.Or(overview.ServerStates[server.Id], statuspage.AssessServer(server))
-		t.addRow(server.Id, server.Location.GetAddress(), state.Summary, cmp.Or(server.Rack, "-"), diskCount,
+		t.addRow(server.Id, server.Location.GetAddress(), state.Summary, formatRack(server), diskCount,
 			total.ReplicaCount, humanize.IBytes(total.FreeBytes), humanize.IBytes(total.CapacityBytes))
 	}
 	return t.Flush()
+}
+
+// formatRack returns ZONE/RACK, or RACK for a server without a zone.
+func formatRack(server *protocol.ServerStatus) string {
+	rack := cmp.Or(server.Rack, "-")
+	if zone := server.Location.GetZone(); zone != "" {
+		return zone + "/" + rack
+	}
+	return rack
 }
 
 func describeNode(node statuspage.MetadataNode) string {

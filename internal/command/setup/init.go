@@ -43,9 +43,9 @@ func (d Directory) getPath(elements ...string) string {
 // InitCommand is "smalti init".
 type InitCommand struct {
 	Directory
-	Metadata []string `required:"" placeholder:"HOST[:PORT]" help:"The metadata nodes. Five tolerate the loss of two."`
-	Volume   []string `required:"" placeholder:"HOST[:PORT][@RACK]" help:"The volume servers."`
-	Index    []string `placeholder:"HOST[:PORT]" help:"The nodes of the name index, which S3 and tus need. Usually the hosts of --metadata."`
+	Metadata []string `required:"" placeholder:"HOST[:PORT][@ZONE]" help:"The metadata nodes. Five tolerate the loss of two."`
+	Volume   []string `required:"" placeholder:"HOST[:PORT][@[ZONE/]RACK]" help:"The volume servers."`
+	Index    []string `placeholder:"HOST[:PORT][@ZONE]" help:"The nodes of the name index, which S3 and tus need. Usually the hosts of --metadata."`
 	DataRoot string   `default:"/var/lib/smalti" placeholder:"DIR" help:"Parent of the data directories on the hosts. Default: ${default}."`
 }
 
@@ -53,9 +53,10 @@ type InitCommand struct {
 func (*InitCommand) Help() string {
 	return `Copy DIR/hosts/HOST to /etc/smalti on each host. Run the command again to add hosts or renew certificates and tokens: it keeps the cluster id, the certificate authority, the token keys and existing TOML files.
 
-Example:
+Examples:
 
-    smalti init --metadata m1,m2,m3,m4,m5 --volume v1@rack1,v2@rack2,v3@rack3`
+    smalti init --metadata m1,m2,m3,m4,m5 --volume v1@rack1,v2@rack2,v3@rack3
+    smalti init --metadata m1@a,m2@a,m3@b,m4@b,m5@c --volume v1@a/rack1,v2@b/rack1,v3@c/rack1`
 }
 
 // configFile has the keys that init writes. They are flags of the commands that read the file.
@@ -63,6 +64,7 @@ type configFile struct {
 	ClusterID     string   `toml:"cluster-id,omitempty"`
 	Address       string   `toml:"address,omitempty"`
 	Listen        string   `toml:"listen,omitempty"`
+	Zone          string   `toml:"zone,omitempty"`
 	Rack          string   `toml:"rack,omitempty"`
 	Metadata      []string `toml:"metadata"`
 	Index         []string `toml:"index,omitempty"`
@@ -76,7 +78,7 @@ type configFile struct {
 }
 
 type plannedNode struct {
-	role, address, rack string
+	role, address, zone, rack string
 }
 
 // Run writes the files.
@@ -107,7 +109,7 @@ func (c *InitCommand) Run() error {
 		}
 		hasHost[host], hasRole[[2]string{host, node.role}] = true, true
 		file := configFile{
-			ClusterID: clusterID, Address: node.address, Rack: node.rack, Metadata: metadata,
+			ClusterID: clusterID, Address: node.address, Zone: node.zone, Rack: node.rack, Metadata: metadata,
 			DataDir: filepath.Join(c.DataRoot, name),
 			CAFile:  caFile, CertFile: certFile, KeyFile: keyFile, TokenKeyFile: tokenKeyFile,
 		}
@@ -156,34 +158,30 @@ func (c *InitCommand) Run() error {
 }
 
 func (c *InitCommand) parseNodes() (metadata []string, nodes []plannedNode, err error) {
-	if metadata, err = config.ParseAddresses(c.Metadata, config.DefaultMetadataPort); err != nil {
-		return nil, nil, fmt.Errorf("--metadata: %w", err)
+	if metadata, nodes, err = parseRole("metadata", c.Metadata, config.DefaultMetadataPort); err != nil {
+		return nil, nil, err
 	}
-	for _, address := range metadata {
-		nodes = append(nodes, plannedNode{role: "metadata", address: address})
+	_, servers, err := parseRole("volume", c.Volume, config.DefaultVolumePort)
+	if err != nil {
+		return nil, nil, err
 	}
-	addresses, racks := make([]string, len(c.Volume)), make([]string, len(c.Volume))
-	for i, entry := range c.Volume {
-		addresses[i], racks[i], _ = strings.Cut(entry, "@")
-	}
-	if addresses, err = config.ParseAddresses(addresses, config.DefaultVolumePort); err != nil {
-		return nil, nil, fmt.Errorf("--volume: %w", err)
-	}
-	for i, address := range addresses {
-		if slices.Contains(metadata, address) {
-			return nil, nil, fmt.Errorf("address %s is in both --metadata and --volume", address)
+	for _, server := range servers {
+		if slices.Contains(metadata, server.address) {
+			return nil, nil, fmt.Errorf("address %s is in both --metadata and --volume", server.address)
 		}
-		nodes = append(nodes, plannedNode{role: "volume", address: address, rack: strings.TrimSpace(racks[i])})
 	}
-	if c.Index, err = config.ParseAddresses(c.Index, config.DefaultIndexPort); err != nil {
-		return nil, nil, fmt.Errorf("--index: %w", err)
+	nodes = append(nodes, servers...)
+	var indexNodes []plannedNode
+	if c.Index, indexNodes, err = parseRole("index", c.Index, config.DefaultIndexPort); err != nil {
+		return nil, nil, err
 	}
 	for _, address := range c.Index {
 		if slices.ContainsFunc(nodes, func(node plannedNode) bool { return node.address == address }) {
 			return nil, nil, fmt.Errorf("address %s of --index is also in --metadata or --volume", address)
 		}
-		nodes = append(nodes, plannedNode{role: "index", address: address})
 	}
+	nodes = append(nodes, indexNodes...)
+	inheritZones(nodes)
 	return metadata, nodes, nil
 }
 
