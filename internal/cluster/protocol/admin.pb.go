@@ -391,7 +391,9 @@ type ServerStatus struct {
 	// 0 in a cluster without credentials.
 	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
 	// The reachable server that has taken the address of this unreachable one, or 0.
-	ReplacedBy    uint32 `protobuf:"varint,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	ReplacedBy uint32 `protobuf:"varint,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// The server is reachable, but gets no uploads because it is cut off from other volume servers.
+	IsIsolated    bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *ServerStatus) GetReplacedBy() uint32 {
 		return x.ReplacedBy
 	}
 	return 0
+}
+
+func (x *ServerStatus) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 type DrainStatus struct {
@@ -1876,7 +1885,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
 	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
-	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\"\xf7\x02\n" +
+	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\"\x98\x03\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1889,7 +1898,9 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12\x1f\n" +
 	"\vreplaced_by\x18\n" +
 	" \x01(\rR\n" +
-	"replacedBy\"\x9b\x01\n" +
+	"replacedBy\x12\x1f\n" +
+	"\vis_isolated\x18\v \x01(\bR\n" +
+	"isIsolated\"\x9b\x01\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +

@@ -1752,6 +1752,8 @@ type HeartbeatRequest struct {
 	Nonce uint64 `protobuf:"fixed64,12,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Unless 0, servers with the same value are on one host, whatever their host names. Present from cluster version 4 on.
 	MachineId *uint64 `protobuf:"fixed64,15,opt,name=machine_id,json=machineId,proto3,oneof" json:"machine_id,omitempty"`
+	// Present while a peer is silent, from cluster version 4 on.
+	PeerReport *PeerReport `protobuf:"bytes,20,opt,name=peer_report,json=peerReport,proto3" json:"peer_report,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1879,11 +1881,124 @@ func (x *HeartbeatRequest) GetMachineId() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetPeerReport() *PeerReport {
+	if x != nil {
+		return x.PeerReport
+	}
+	return nil
+}
+
 func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
 	if x != nil {
 		return x.SeenHistory
 	}
 	return nil
+}
+
+// PeerReport describes the paths from a volume server to the other servers of its writable volumes.
+type PeerReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerCount     uint32                 `protobuf:"varint,1,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	SilentPeers   []*SilentPeer          `protobuf:"bytes,2,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerReport) Reset() {
+	*x = PeerReport{}
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerReport) ProtoMessage() {}
+
+func (x *PeerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
+func (*PeerReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PeerReport) GetPeerCount() uint32 {
+	if x != nil {
+		return x.PeerCount
+	}
+	return 0
+}
+
+func (x *PeerReport) GetSilentPeers() []*SilentPeer {
+	if x != nil {
+		return x.SilentPeers
+	}
+	return nil
+}
+
+// SilentPeer is a server that has not answered at address for a second.
+type SilentPeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilentPeer) Reset() {
+	*x = SilentPeer{}
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentPeer) ProtoMessage() {}
+
+func (x *SilentPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentPeer.ProtoReflect.Descriptor instead.
+func (*SilentPeer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SilentPeer) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *SilentPeer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -1912,7 +2027,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2039,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2052,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaStatus) GetVolume() uint32 {
@@ -2038,7 +2153,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2165,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2178,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeartbeatResponse) GetChanges() *SyncResponse {
@@ -2121,7 +2236,7 @@ type ReportDelayRequest struct {
 
 func (x *ReportDelayRequest) Reset() {
 	*x = ReportDelayRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2248,7 @@ func (x *ReportDelayRequest) String() string {
 func (*ReportDelayRequest) ProtoMessage() {}
 
 func (x *ReportDelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2261,7 @@ func (x *ReportDelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDelayRequest.ProtoReflect.Descriptor instead.
 func (*ReportDelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportDelayRequest) GetAddress() string {
@@ -2184,7 +2299,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2311,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2324,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitRequest) GetFiles() []uint64 {
@@ -2273,7 +2388,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2400,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2413,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitResponse) GetStates() []FileState {
@@ -2330,7 +2445,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[21]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2457,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[21]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2470,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteRequest) GetFiles() []uint64 {
@@ -2391,7 +2506,7 @@ type ReportHeldRequest struct {
 
 func (x *ReportHeldRequest) Reset() {
 	*x = ReportHeldRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[22]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2518,7 @@ func (x *ReportHeldRequest) String() string {
 func (*ReportHeldRequest) ProtoMessage() {}
 
 func (x *ReportHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[22]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2531,7 @@ func (x *ReportHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportHeldRequest.ProtoReflect.Descriptor instead.
 func (*ReportHeldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportHeldRequest) GetReplicas() []*HeldKeys {
@@ -2450,7 +2565,7 @@ type HeldKeys struct {
 
 func (x *HeldKeys) Reset() {
 	*x = HeldKeys{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[23]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2577,7 @@ func (x *HeldKeys) String() string {
 func (*HeldKeys) ProtoMessage() {}
 
 func (x *HeldKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[23]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2590,7 @@ func (x *HeldKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldKeys.ProtoReflect.Descriptor instead.
 func (*HeldKeys) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeldKeys) GetVolume() uint32 {
@@ -2524,7 +2639,7 @@ type PinnedDigest struct {
 
 func (x *PinnedDigest) Reset() {
 	*x = PinnedDigest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[24]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2651,7 @@ func (x *PinnedDigest) String() string {
 func (*PinnedDigest) ProtoMessage() {}
 
 func (x *PinnedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[24]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2664,7 @@ func (x *PinnedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedDigest.ProtoReflect.Descriptor instead.
 func (*PinnedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PinnedDigest) GetKey() uint32 {
@@ -2579,7 +2694,7 @@ type LookupFilesRequest struct {
 
 func (x *LookupFilesRequest) Reset() {
 	*x = LookupFilesRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[25]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2706,7 @@ func (x *LookupFilesRequest) String() string {
 func (*LookupFilesRequest) ProtoMessage() {}
 
 func (x *LookupFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[25]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2719,7 @@ func (x *LookupFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupFilesRequest.ProtoReflect.Descriptor instead.
 func (*LookupFilesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupFilesRequest) GetFiles() []uint64 {
@@ -2630,7 +2745,7 @@ type LookupFilesResponse struct {
 
 func (x *LookupFilesResponse) Reset() {
 	*x = LookupFilesResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[26]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2757,7 @@ func (x *LookupFilesResponse) String() string {
 func (*LookupFilesResponse) ProtoMessage() {}
 
 func (x *LookupFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[26]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2770,7 @@ func (x *LookupFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupFilesResponse.ProtoReflect.Descriptor instead.
 func (*LookupFilesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupFilesResponse) GetRecords() []*FileRecord {
@@ -2680,7 +2795,7 @@ type FileRecord struct {
 
 func (x *FileRecord) Reset() {
 	*x = FileRecord{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[27]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2807,7 @@ func (x *FileRecord) String() string {
 func (*FileRecord) ProtoMessage() {}
 
 func (x *FileRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[27]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2820,7 @@ func (x *FileRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRecord.ProtoReflect.Descriptor instead.
 func (*FileRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FileRecord) GetState() FileState {
@@ -2752,7 +2867,7 @@ type GetFileStatesRequest struct {
 
 func (x *GetFileStatesRequest) Reset() {
 	*x = GetFileStatesRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[28]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2879,7 @@ func (x *GetFileStatesRequest) String() string {
 func (*GetFileStatesRequest) ProtoMessage() {}
 
 func (x *GetFileStatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[28]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2892,7 @@ func (x *GetFileStatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFileStatesRequest.ProtoReflect.Descriptor instead.
 func (*GetFileStatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetFileStatesRequest) GetVolume() uint32 {
@@ -2828,7 +2943,7 @@ type GetFileStatesResponse struct {
 
 func (x *GetFileStatesResponse) Reset() {
 	*x = GetFileStatesResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[29]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2955,7 @@ func (x *GetFileStatesResponse) String() string {
 func (*GetFileStatesResponse) ProtoMessage() {}
 
 func (x *GetFileStatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[29]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2968,7 @@ func (x *GetFileStatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFileStatesResponse.ProtoReflect.Descriptor instead.
 func (*GetFileStatesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetFileStatesResponse) GetVolume() *Volume {
@@ -2920,7 +3035,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3047,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3060,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmRequest) GetVolume() uint32 {
@@ -2990,7 +3105,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[31]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3117,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[31]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3130,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfirmResponse) GetMayBeSaved() bool {
@@ -3053,7 +3168,7 @@ type ClearVoterRequest struct {
 
 func (x *ClearVoterRequest) Reset() {
 	*x = ClearVoterRequest{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3180,7 @@ func (x *ClearVoterRequest) String() string {
 func (*ClearVoterRequest) ProtoMessage() {}
 
 func (x *ClearVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[32]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3193,7 @@ func (x *ClearVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearVoterRequest.ProtoReflect.Descriptor instead.
 func (*ClearVoterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClearVoterRequest) GetVolume() uint32 {
@@ -3121,7 +3236,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3248,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[33]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3261,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembersResponse) GetMembers() []string {
@@ -3171,7 +3286,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3298,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[34]
+	mi := &file_internal_cluster_protocol_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3311,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_protocol_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
@@ -3345,7 +3460,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc7\x04\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x85\x05\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -3362,9 +3477,20 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"is_blocked\x18\v \x01(\bR\tisBlocked\x12\x14\n" +
 	"\x05nonce\x18\f \x01(\x06R\x05nonce\x12\"\n" +
 	"\n" +
-	"machine_id\x18\x0f \x01(\x06H\x00R\tmachineId\x88\x01\x01\x12;\n" +
+	"machine_id\x18\x0f \x01(\x06H\x00R\tmachineId\x88\x01\x01\x12<\n" +
+	"\vpeer_report\x18\x14 \x01(\v2\x1b.smalti.protocol.PeerReportR\n" +
+	"peerReport\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistoryB\r\n" +
-	"\v_machine_id\"\xa7\x03\n" +
+	"\v_machine_id\"k\n" +
+	"\n" +
+	"PeerReport\x12\x1d\n" +
+	"\n" +
+	"peer_count\x18\x01 \x01(\rR\tpeerCount\x12>\n" +
+	"\fsilent_peers\x18\x02 \x03(\v2\x1b.smalti.protocol.SilentPeerR\vsilentPeers\">\n" +
+	"\n" +
+	"SilentPeer\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\rR\x06server\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa7\x03\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -3494,7 +3620,7 @@ func file_internal_cluster_protocol_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_cluster_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(DiskHealth)(0),               // 0: smalti.protocol.DiskHealth
 	(VolumeState)(0),              // 1: smalti.protocol.VolumeState
@@ -3515,35 +3641,37 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*ListVolumesRequest)(nil),    // 16: smalti.protocol.ListVolumesRequest
 	(*ListVolumesResponse)(nil),   // 17: smalti.protocol.ListVolumesResponse
 	(*HeartbeatRequest)(nil),      // 18: smalti.protocol.HeartbeatRequest
-	(*ReplicaStatus)(nil),         // 19: smalti.protocol.ReplicaStatus
-	(*HeartbeatResponse)(nil),     // 20: smalti.protocol.HeartbeatResponse
-	(*ReportDelayRequest)(nil),    // 21: smalti.protocol.ReportDelayRequest
-	(*CommitRequest)(nil),         // 22: smalti.protocol.CommitRequest
-	(*CommitResponse)(nil),        // 23: smalti.protocol.CommitResponse
-	(*DeleteRequest)(nil),         // 24: smalti.protocol.DeleteRequest
-	(*ReportHeldRequest)(nil),     // 25: smalti.protocol.ReportHeldRequest
-	(*HeldKeys)(nil),              // 26: smalti.protocol.HeldKeys
-	(*PinnedDigest)(nil),          // 27: smalti.protocol.PinnedDigest
-	(*LookupFilesRequest)(nil),    // 28: smalti.protocol.LookupFilesRequest
-	(*LookupFilesResponse)(nil),   // 29: smalti.protocol.LookupFilesResponse
-	(*FileRecord)(nil),            // 30: smalti.protocol.FileRecord
-	(*GetFileStatesRequest)(nil),  // 31: smalti.protocol.GetFileStatesRequest
-	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
-	(*ConfirmRequest)(nil),        // 33: smalti.protocol.ConfirmRequest
-	(*ConfirmResponse)(nil),       // 34: smalti.protocol.ConfirmResponse
-	(*ClearVoterRequest)(nil),     // 35: smalti.protocol.ClearVoterRequest
-	(*MembersResponse)(nil),       // 36: smalti.protocol.MembersResponse
-	(*Empty)(nil),                 // 37: smalti.protocol.Empty
-	(*DiskOffer)(nil),             // 38: smalti.protocol.DiskOffer
-	(*history.Position)(nil),      // 39: smalti.history.Position
-	(*DiskGrant)(nil),             // 40: smalti.protocol.DiskGrant
-	(*DiskInUse)(nil),             // 41: smalti.protocol.DiskInUse
-	(*FencedDisk)(nil),            // 42: smalti.protocol.FencedDisk
-	(*ImportState)(nil),           // 43: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 44: smalti.protocol.ImportSettings
-	(*VolumeClass)(nil),           // 45: smalti.protocol.VolumeClass
-	(*ExpiryMark)(nil),            // 46: smalti.protocol.ExpiryMark
-	(*Collection)(nil),            // 47: smalti.protocol.Collection
+	(*PeerReport)(nil),            // 19: smalti.protocol.PeerReport
+	(*SilentPeer)(nil),            // 20: smalti.protocol.SilentPeer
+	(*ReplicaStatus)(nil),         // 21: smalti.protocol.ReplicaStatus
+	(*HeartbeatResponse)(nil),     // 22: smalti.protocol.HeartbeatResponse
+	(*ReportDelayRequest)(nil),    // 23: smalti.protocol.ReportDelayRequest
+	(*CommitRequest)(nil),         // 24: smalti.protocol.CommitRequest
+	(*CommitResponse)(nil),        // 25: smalti.protocol.CommitResponse
+	(*DeleteRequest)(nil),         // 26: smalti.protocol.DeleteRequest
+	(*ReportHeldRequest)(nil),     // 27: smalti.protocol.ReportHeldRequest
+	(*HeldKeys)(nil),              // 28: smalti.protocol.HeldKeys
+	(*PinnedDigest)(nil),          // 29: smalti.protocol.PinnedDigest
+	(*LookupFilesRequest)(nil),    // 30: smalti.protocol.LookupFilesRequest
+	(*LookupFilesResponse)(nil),   // 31: smalti.protocol.LookupFilesResponse
+	(*FileRecord)(nil),            // 32: smalti.protocol.FileRecord
+	(*GetFileStatesRequest)(nil),  // 33: smalti.protocol.GetFileStatesRequest
+	(*GetFileStatesResponse)(nil), // 34: smalti.protocol.GetFileStatesResponse
+	(*ConfirmRequest)(nil),        // 35: smalti.protocol.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 36: smalti.protocol.ConfirmResponse
+	(*ClearVoterRequest)(nil),     // 37: smalti.protocol.ClearVoterRequest
+	(*MembersResponse)(nil),       // 38: smalti.protocol.MembersResponse
+	(*Empty)(nil),                 // 39: smalti.protocol.Empty
+	(*DiskOffer)(nil),             // 40: smalti.protocol.DiskOffer
+	(*history.Position)(nil),      // 41: smalti.history.Position
+	(*DiskGrant)(nil),             // 42: smalti.protocol.DiskGrant
+	(*DiskInUse)(nil),             // 43: smalti.protocol.DiskInUse
+	(*FencedDisk)(nil),            // 44: smalti.protocol.FencedDisk
+	(*ImportState)(nil),           // 45: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 46: smalti.protocol.ImportSettings
+	(*VolumeClass)(nil),           // 47: smalti.protocol.VolumeClass
+	(*ExpiryMark)(nil),            // 48: smalti.protocol.ExpiryMark
+	(*Collection)(nil),            // 49: smalti.protocol.Collection
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3551,53 +3679,55 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
 	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
 	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	38, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
-	39, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
-	40, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
-	41, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
-	42, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
-	39, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	40, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
+	41, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	42, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
+	43, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
+	44, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
+	41, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
 	0,  // 11: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
 	1,  // 12: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
 	13, // 13: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	43, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	44, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	45, // 16: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
-	46, // 17: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	45, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	46, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	47, // 16: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
+	48, // 17: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
 	3,  // 18: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	39, // 19: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	41, // 19: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
 	12, // 20: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	39, // 21: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	47, // 22: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
-	39, // 23: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	41, // 21: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	49, // 22: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	41, // 23: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 24: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	39, // 25: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	41, // 25: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
 	11, // 26: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 27: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	39, // 28: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	15, // 29: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	44, // 30: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	39, // 31: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 32: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	39, // 33: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	39, // 34: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	26, // 35: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	39, // 36: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	27, // 37: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	39, // 38: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	30, // 39: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 40: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 41: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 42: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	39, // 43: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 44: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 45: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	39, // 46: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	21, // 27: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	19, // 28: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
+	41, // 29: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	20, // 30: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
+	15, // 31: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	46, // 32: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	41, // 33: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 34: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	41, // 35: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	41, // 36: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	28, // 37: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	41, // 38: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	29, // 39: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	41, // 40: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	32, // 41: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 42: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 43: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 44: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	41, // 45: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 46: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	29, // 47: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	41, // 48: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3609,14 +3739,14 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
 	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_cluster_protocol_metadata_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_cluster_protocol_metadata_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_metadata_proto_rawDesc), len(file_internal_cluster_protocol_metadata_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

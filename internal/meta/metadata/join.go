@@ -215,6 +215,7 @@ func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.Re
 		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
 		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving, CertificateExpiryUnix: heartbeat.CertificateExpiryUnix,
 		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked, Nonce: heartbeat.Nonce, MachineId: heartbeat.MachineId,
+		PeerReport: heartbeat.PeerReport,
 	}
 }
 

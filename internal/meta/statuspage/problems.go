@@ -110,6 +110,9 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 	addEach(p, "Unreachable volume servers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0
 	})
+	addEach(p, "Volume servers that are cut off from others, and get no uploads", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		return server.Location.GetAddress(), server.IsIsolated
+	})
 	addEach(p, "Volume servers that returned without their disks", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.ReplicaCount > 0 })
 		return server.Location.GetAddress(), server.ReplacedBy != 0 && hasReplicas

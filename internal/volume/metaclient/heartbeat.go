@@ -32,6 +32,7 @@ type heartbeatState struct {
 	uploads     uploadTable
 	nonces      nonceLog
 	isDuplicate atomic.Bool
+	peerReport  atomic.Pointer[protocol.PeerReport]
 	// importSettings are the newest in any response.
 	importSettings atomic.Pointer[protocol.ImportSettings]
 	// lastSyncTime is the start of the last heartbeat whose changes were applied.
@@ -82,6 +83,7 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { s.runInboundChecks(ctx) })
+	checks.Go(func() { s.runPeerChecks(ctx) })
 	var lastErr error
 	for {
 		startTime := time.Now()
@@ -124,7 +126,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Nonce:                 state.nonces.drawNonce(), DetachedUploadVolumes: state.uploads.listDetached(statuses),
 	}
 	if s.config.Version.Get() >= version.Cluster4 {
-		request.MachineId = new(s.config.MachineID)
+		request.MachineId, request.PeerReport = new(s.config.MachineID), state.peerReport.Load()
 	}
 	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {

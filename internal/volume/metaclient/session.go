@@ -60,6 +60,8 @@ type Inventory interface {
 	DescribeReplicas() []ReplicaStatus
 	// ListStoredVolumes returns the volumes that have data on a disk with a grant.
 	ListStoredVolumes() []uint32
+	// ListUploadPeers returns the addresses of the other servers of the writable volumes, by server id.
+	ListUploadPeers() map[uint32]string
 
 	// ApplyListing replaces changes that the feed has skipped, tombstones included. volumes
 	// has those of the server and of ListStoredVolumes; one that never existed is nil.

@@ -41,6 +41,8 @@ type Tracker struct {
 	catchUpTime, currentSince time.Time
 	// horizon is the cache of getHorizon, or nil.
 	horizon atomic.Pointer[horizon]
+	// isolated is the result of the last updateIsolation.
+	isolated atomic.Pointer[map[uint32]bool]
 }
 
 type horizon struct{ appliedIndex, slot uint64 }
@@ -93,6 +95,7 @@ func (t *Tracker) Run(ctx context.Context, catchUp func(context.Context) error) 
 		startTime := time.Now()
 		if catchUp(ctx) == nil {
 			t.recordCatchUp(startTime)
+			t.updateIsolation()
 		}
 		async.Sleep(ctx, catchUpInterval-time.Since(startTime))
 	}
