@@ -53,7 +53,7 @@ func TestPutStreamsSlowContentBeforeItsTokenEnds(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			content, startTime := newContent(3<<20), time.Now()
 			// Without an id, the announcements fail before they need a connection.
-			body, err := new(Client).newAnnouncedSource(t.Context(), Assignment{}, pacedReader{bytes.NewReader(content), bytesPerSecond})
+			body, err := (&Client{core: new(core)}).newAnnouncedSource(t.Context(), Assignment{}, pacedReader{bytes.NewReader(content), bytesPerSecond})
 			require.NoError(t, err)
 			defer body.close()
 			require.Equal(t, isStreamed, time.Since(startTime) < 5*time.Minute)
@@ -68,7 +68,7 @@ func TestPutStreamsSlowContentBeforeItsTokenEnds(t *testing.T) {
 func TestPutThatStreamsEarlyKeepsItsFirst8MiBWithoutASpool(t *testing.T) {
 	for size, spoolLimit := range map[int]int64{maxHedgedSize: -1, maxHedgedSize + 1<<20: 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			content, store := newContent(size), &Client{spoolBudget: spoolBudget{limitBytes: spoolLimit}}
+			content, store := newContent(size), &Client{core: &core{spoolBudget: spoolBudget{limitBytes: spoolLimit}}}
 			body, err := store.newAnnouncedSource(t.Context(), Assignment{}, pacedReader{bytes.NewReader(content), 10_000})
 			require.NoError(t, err)
 			defer body.close()

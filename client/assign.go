@@ -94,7 +94,7 @@ func (c *Client) assignCoalesced(ctx context.Context, allowPrefetched bool) (Ass
 
 // assignSeparately makes a call that other assigns cannot share.
 func (c *Client) assignSeparately(ctx context.Context, batchCount uint8, rack string) (Assignment, error) {
-	response, err := protocol.Assign.CallAny(ctx, c.metadata, &protocol.AssignRequest{IdCount: 1, BatchCount: uint32(batchCount), Rack: rack})
+	response, err := c.callAssign(ctx, &protocol.AssignRequest{IdCount: 1, BatchCount: uint32(batchCount), Rack: rack})
 	if err != nil {
 		return Assignment{}, err
 	}
@@ -213,7 +213,7 @@ func (c *Client) serveWaiters(waiters []chan assignResult) {
 // assignMany assigns between 1 and count ids.
 func (c *Client) assignMany(count int) ([]target, error) {
 	request := &protocol.AssignRequest{IdCount: uint32(min(count, maxIDsPerCall)), BatchCount: 1}
-	response, err := protocol.Assign.CallAny(c.ctx, c.metadata, request)
+	response, err := c.callAssign(c.ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -87,6 +88,8 @@ type FileInfo struct {
 	ETag string
 	// ModifiedAt is when the file was uploaded, to the second.
 	ModifiedAt time.Time
+	// CacheControl, in the result of a read, is the header that the file's collection requires of a proxy, or empty.
+	CacheControl string
 }
 
 func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
@@ -95,25 +98,34 @@ func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
 		id = separateID.String()
 	}
 	return FileInfo{
-		ID:         id,
-		Attributes: Attributes{Name: info.GetName(), ContentType: info.GetContentType()},
-		Size:       int64(info.GetSize()),
-		ETag:       fmt.Sprintf("%08x", info.GetChecksum()),
-		ModifiedAt: time.Unix(info.GetModifiedAtUnix(), 0),
+		ID:           id,
+		Attributes:   Attributes{Name: info.GetName(), ContentType: info.GetContentType()},
+		Size:         int64(info.GetSize()),
+		ETag:         fmt.Sprintf("%08x", info.GetChecksum()),
+		ModifiedAt:   time.Unix(info.GetModifiedAtUnix(), 0),
+		CacheControl: info.GetCacheControl(),
 	}
 }
 
 // Client is safe for concurrent use.
 type Client struct {
+	*core
+	*assigner
+	class     assignClass
+	readToken string
+}
+
+// core is what a client and its views share.
+type core struct {
 	config   Config
 	pool     *rpc.Pool
 	metadata *rpc.Group
 
-	assigns    assignQueues
-	prefetcher prefetcher
-	locations  locationCache
-	abandoned  abandonedSet
-	outages    *outageGuard // nil without ServeRemoteCallers.
+	token     atomic.Pointer[string]
+	assigners assignerCache
+	locations locationCache
+	abandoned abandonedSet
+	outages   *outageGuard // nil without ServeRemoteCallers.
 
 	// assignChannels is per client, because a channel must not cross synctest bubbles.
 	assignChannels sync.Pool
@@ -155,13 +167,13 @@ func New(config Config) (*Client, error) {
 	hasQueueTimeout := config.QueueTimeout != 0
 	config.QueueTimeout = cmp.Or(config.QueueTimeout, config.RetryTimeout)
 
-	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{
+	c := (&Client{core: &core{config: config, pool: rpc.NewPool(rpc.Dialer{
 		Seeds: config.Addresses, Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress, Link: new(dial.Link),
-	})}
+	})}}).withClass(assignClass{})
+	c.token.Store(&config.Token)
 	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
-	c.assigns.initialize(c)
 	c.putWindow.hasFixedTimeout, c.photoWindow.hasFixedTimeout = hasQueueTimeout, hasQueueTimeout
 	c.putWindow.link, c.photoWindow.link = c.pool.GetLink(), c.pool.GetLink()
 	c.abandoned.closing = make(chan struct{})
@@ -186,7 +198,11 @@ func (c *Client) Close() error {
 }
 
 // SetToken replaces Config.Token for all later calls. A node closes a connection when its token expires or is revoked.
-func (c *Client) SetToken(token string) { c.pool.SetToken(strings.TrimSpace(token)) }
+func (c *Client) SetToken(token string) {
+	token = strings.TrimSpace(token)
+	c.token.Store(&token)
+	c.pool.SetToken(token)
+}
 
 // MetadataNodes is for the packages of this module, which alone can use its result.
 func (c *Client) MetadataNodes() *rpc.Group { return c.metadata }

@@ -80,10 +80,10 @@ func TestCongestedLinkNeitherFailsNorRepeatsAnUpload(t *testing.T) {
 }
 
 func newCongestedClient(t *testing.T) *Client {
-	store := &Client{
+	store := &Client{core: &core{
 		config: Config{RetryTimeout: DefaultRetryTimeout, QueueTimeout: DefaultRetryTimeout},
 		pool:   rpc.NewPool(rpc.Dialer{Link: new(dial.Link)}), ctx: t.Context(),
-	}
+	}}
 	simulateCongestion(t, store)
 	return store
 }

@@ -37,7 +37,7 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 
 func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
 	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
-		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, protocol.EncodeFileID(id))
+		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, c.encodeID(id))
 		size = int64(response.GetSize())
 		return err
 	})
@@ -85,7 +85,7 @@ func (c *Client) removeAbandoned(id fileid.ID, token string, isContent func(File
 		}
 		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
 		var info FileInfo
-		if info, err = c.Stat(c.ctx, id.String()); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
+		if info, err = c.StatAsOwner(c.ctx, id.String()); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
 			err = c.removeAssigned(id, token)
 		}
 	}

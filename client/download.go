@@ -105,7 +105,7 @@ func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
 // getInline asks for the range in a frame, and leaves a longer one to stream.
 func (c *Client) getInline(stream *rangeReader) (*File, error) {
 	request := &protocol.GetRequest{
-		Id: protocol.EncodeFileID(stream.id), Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
+		Id: c.encodeID(stream.id), ReadToken: c.readToken, Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
 	err := c.callReplicas(stream.ctx, callRead, stream.id, func(replicas []*rpc.Client) error {
@@ -142,7 +142,10 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 
 // Stat describes a saved file.
 func (c *Client) Stat(ctx context.Context, id string) (FileInfo, error) {
-	file, err := c.GetRange(ctx, id, 0, 0)
+	return describeFile(c.GetRange(ctx, id, 0, 0))
+}
+
+func describeFile(file *File, err error) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}

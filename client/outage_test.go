@@ -34,7 +34,7 @@ type disconnectTimeKey struct{}
 func (l outageLoad) run(t *testing.T) []outageCall {
 	calls := make([]outageCall, l.duration/outageCallInterval)
 	synctest.Test(t, func(t *testing.T) {
-		store := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}, ctx: t.Context()}
+		store := &Client{core: &core{config: Config{RetryTimeout: DefaultRetryTimeout}, ctx: t.Context()}}
 		store.ServeRemoteCallers(func(ctx context.Context) bool { return time.Now().After(ctx.Value(disconnectTimeKey{}).(time.Time)) })
 		var callers sync.WaitGroup
 		var runningCount atomic.Int32

@@ -20,7 +20,7 @@ func (c *Client) OpenRanges(ctx context.Context, id, etag, rangeHeader string) (
 	}
 	pool := &c.connections
 	request := func(connection *connection) error {
-		response, err := exchangeGet(connection, parsed, rangeHeader) //nolint:bodyclose // Close would read the whole body. The connection is released or discarded instead.
+		response, err := c.exchangeGet(connection, parsed, rangeHeader) //nolint:bodyclose // Close would read the whole body. The connection is released or discarded instead.
 		if err != nil {
 			pool.discard(connection)
 			return rpc.Errorf(rpc.Unavailable, "GET at %s: %w", connection.replica.Address(), err)

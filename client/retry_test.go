@@ -23,7 +23,7 @@ import (
 func TestRetryTimeoutRestartsOnlyWhileTransfersGetFurther(t *testing.T) {
 	for step, expectedCount := range map[int64]int{0: minSendCount, 1: 20} {
 		synctest.Test(t, func(t *testing.T) {
-			store := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}, ctx: t.Context()}
+			store := &Client{core: &core{config: Config{RetryTimeout: DefaultRetryTimeout}, ctx: t.Context()}}
 			sends, count := &sendHistory{}, 0
 			err := store.retryTransfer(t.Context(), callScope{}, sends, isTransient, func() error {
 				time.Sleep(time.Minute)

@@ -164,24 +164,23 @@ func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, e
 
 func (r *rangeReader) exchange(c *connection) (*http.Response, error) {
 	if r.isWholeFile() {
-		return exchangeGet(c, r.id, "")
+		return r.client.exchangeGet(c, r.id, "")
 	}
-	return exchangeGet(c, r.id, "bytes="+strconv.FormatInt(r.offset, 10)+"-"+strconv.FormatInt(r.end-1, 10))
+	return r.client.exchangeGet(c, r.id, "bytes="+strconv.FormatInt(r.offset, 10)+"-"+strconv.FormatInt(r.end-1, 10))
 }
 
 // exchangeGet sends no Range header if rangeHeader is empty.
-func exchangeGet(c *connection, id fileid.ID, rangeHeader string) (*http.Response, error) {
-	request := make([]byte, 0, 160)
-	request = append(append(append(request, "GET /"...), id.String()...), " HTTP/1.1\r\nHost: "...)
-	request = append(request, c.replica.Address()...)
-	request = append(append(request, "\r\n"+rpc.ClusterHeader+": "...), c.replica.ClusterID()...)
+func (c *Client) exchangeGet(to *connection, id fileid.ID, rangeHeader string) (*http.Response, error) {
+	request := c.appendReadTarget(make([]byte, 0, 160), id)
+	request = append(append(request, "\r\nHost: "...), to.replica.Address()...)
+	request = append(append(request, "\r\n"+rpc.ClusterHeader+": "...), to.replica.ClusterID()...)
 	if rangeHeader != "" {
 		request = append(append(request, "\r\nRange: "...), rangeHeader...)
 	}
-	if _, err := c.stream.Write(append(request, "\r\n\r\n"...)); err != nil {
+	if _, err := to.stream.Write(append(request, "\r\n\r\n"...)); err != nil {
 		return nil, err
 	}
-	return http.ReadResponse(c.reader, nil)
+	return http.ReadResponse(to.reader, nil)
 }
 
 // parseFileInfo also returns the offset at which the body starts. Malformed headers yield values that match no request.
@@ -190,6 +189,9 @@ func parseFileInfo(response *http.Response) (info FileInfo, start int64) {
 	info = FileInfo{Size: response.ContentLength, ETag: strings.Trim(header.Get("Etag"), `"`), ModifiedAt: parseLastModified(response)}
 	if header.Get(protocol.GuessedTypeHeader) == "" {
 		info.ContentType = header.Get("Content-Type")
+	}
+	if header.Get(protocol.CollectionCacheHeader) != "" {
+		info.CacheControl = header.Get("Cache-Control")
 	}
 	if disposition := header.Get("Content-Disposition"); disposition != "" {
 		_, parameters, _ := mime.ParseMediaType(disposition)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
@@ -65,7 +66,9 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 	if body.isInline() {
 		assign = ids.assignAhead
 	}
-	isRetryable := func(err error) bool { return isTransient(err) || needsNewID(err) }
+	isRetryable := func(err error) bool {
+		return isTransient(err) || needsNewID(err) && !strings.HasSuffix(err.Error(), protocol.QuotaMarker)
+	}
 	attempt := func() (err error) {
 		if attemptsLeft == 0 {
 			if current, err = assign(ctx); err != nil {

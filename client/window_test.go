@@ -15,7 +15,7 @@ func TestUploadsDoNotOverfillASlowLink(t *testing.T) {
 	const size, count = 400_000, 1000
 	for _, transmissionTime := range []time.Duration{160 * time.Millisecond, 100 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
-			store, link := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}}, make(chan struct{}, 1)
+			store, link := &Client{core: &core{config: Config{RetryTimeout: DefaultRetryTimeout}}}, make(chan struct{}, 1)
 			var uploads sync.WaitGroup
 			startTime := time.Now()
 			for range count {
@@ -65,7 +65,7 @@ func TestWindowKeepsItsThroughputInAnOverload(t *testing.T) {
 
 func TestPhotosDoNotFillTheWindowOfSmallUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &Client{config: Config{RetryTimeout: time.Minute, QueueTimeout: time.Second}}
+		store := &Client{core: &core{config: Config{RetryTimeout: time.Minute, QueueTimeout: time.Second}}}
 		var photos sync.WaitGroup
 		defer photos.Wait()
 		for range minWindowCount {
@@ -83,7 +83,7 @@ func TestPhotosDoNotFillTheWindowOfSmallUploads(t *testing.T) {
 
 // uploadPhotos returns how many of 40 concurrent uploads succeed, if each attempt takes duration and returns result.
 func uploadPhotos(t *testing.T, duration time.Duration, result error) int64 {
-	store := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}}
+	store := &Client{core: &core{config: Config{RetryTimeout: DefaultRetryTimeout}}}
 	var uploads sync.WaitGroup
 	var savedCount atomic.Int64
 	for range 40 {

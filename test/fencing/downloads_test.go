@@ -3,6 +3,7 @@ package fencing
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func TestDownloadOutlastsTheDeleteOfItsFile(t *testing.T) {
 				}
 				c.expect(http.StatusCreated, http.MethodPut, servers[1], id, content)
 				time.Sleep(time.Second)
-				file, err := servers[0].service.(blobapi.Backend).OpenFile(c.t.Context(), parsed, blobapi.Range{})
+				file, err := servers[0].service.(blobapi.Backend).OpenFile(httptest.NewRequestWithContext(c.t.Context(), "GET", "/", nil), parsed, blobapi.Range{})
 				require.NoError(c.t, err)
 
 				c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
@@ -61,7 +62,7 @@ func TestDownloadOutlastsADeleteOnAFullDisk(t *testing.T) {
 		for _, s := range servers {
 			s.mounts[0].Load().SetCapacity(1)
 		}
-		file, err := servers[0].service.(blobapi.Backend).OpenFile(c.t.Context(), parsed, blobapi.Range{})
+		file, err := servers[0].service.(blobapi.Backend).OpenFile(httptest.NewRequestWithContext(c.t.Context(), "GET", "/", nil), parsed, blobapi.Range{})
 		require.NoError(c.t, err)
 		defer file.Close()
 		for _, deleted := range append(ids, id) { // The first ones use up the reserve of the catalogs.

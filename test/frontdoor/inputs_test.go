@@ -72,7 +72,7 @@ func testParameters(c caller) {
 	for _, replication := range []string{"", "002", "020", "200", "011", "101", "110", "2", "11"} {
 		c.assign("?count=0&collection=&ttl=0&dataCenter=DefaultDataCenter&rack=DefaultRack&disk=hdd&preallocate=0&replication=" + replication)
 	}
-	for _, parameter := range []string{"replication=001", "replication=111", "ttl=3m", "disk=ssd", "count=256"} {
+	for _, parameter := range []string{"replication=001", "replication=111", "ttl=3x", "disk=ssd", "count=256"} {
 		name, _, _ := strings.Cut(parameter, "=")
 		c.send("GET", "/dir/assign?"+parameter, "", bearer(c.Token)...).expect(400, name)
 	}

@@ -78,7 +78,6 @@ func TestDifferencesFromSeaweedFS(t *testing.T) {
 		"large count":           {200, 400, getStatus("/dir/assign?count=256")},
 		"negative count":        {200, 400, getStatus("/dir/assign?count=-1")},
 		"malformed count":       {200, 400, getStatus("/dir/assign?count=abc")},
-		"ttl":                   {200, 400, getStatus("/dir/assign?ttl=3m")},
 		"collection":            {200, 400, getStatus("/dir/assign?collection=a")},
 		"one copy":              {200, 400, getStatus("/dir/assign?replication=000")},
 		"second delete":         {404, 202, func(c caller) any { return saveAndDelete(c).delete(d.Token).StatusCode }},

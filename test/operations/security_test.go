@@ -230,7 +230,7 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 
 func (c *securedCluster) testParameters(t *testing.T) {
 	file, token := c.assignID(t, "?replication=002"), c.issueToken(auth.ScopeAPI)
-	for _, parameter := range []string{"ttl=3m", "replication=001", "collection=a"} {
+	for _, parameter := range []string{"ttl=3x", "replication=001", "collection=a"} {
 		name, _, _ := strings.Cut(parameter, "=")
 		require.Contains(t, c.requireStatus(t, http.StatusBadRequest, http.MethodGet, c.metadata[0]+"/dir/assign?"+parameter, token), name)
 		require.Contains(t, c.requireStatus(t, http.StatusBadRequest, http.MethodPost, c.metadata[0]+"/submit?"+parameter, token), name)

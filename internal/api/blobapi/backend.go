@@ -14,8 +14,9 @@ import (
 type Backend interface {
 	// SaveFile authorizes and admits the upload, and only then opens and saves its content.
 	SaveFile(ctx context.Context, upload *Upload) (FileInfo, error)
-	// OpenFile opens a saved file. expected is what the request will probably read, and may exceed the file.
-	OpenFile(ctx context.Context, id fileid.ID, expected Range) (File, error)
+	// OpenFile authorizes a read, and opens a saved file. expected is what the request will probably read, and may exceed the file.
+	// A DELETE has passed AuthorizeDelete, and gets no content.
+	OpenFile(r *http.Request, id fileid.ID, expected Range) (File, error)
 	// AuthorizeDelete returns nil if the request may delete the file.
 	AuthorizeDelete(r *http.Request, id fileid.ID) error
 	// DeleteFile returns the size of the file, or 0 if no copy is left.
@@ -35,6 +36,8 @@ type FileInfo struct {
 	Size int64
 	// Checksum is the CRC-32C of the content.
 	Checksum uint32
+	// CacheControl, unless empty, replaces Handler.CacheControl.
+	CacheControl string
 }
 
 // File is open for reading. It is not used concurrently, and ranges are inside the file.

@@ -15,7 +15,7 @@ func (h *Handler) checkConditions(r fileRequest) (isMet bool, err error) {
 	if len(r.Header["If-Match"])+len(r.Header["If-None-Match"])+len(r.Header["If-Unmodified-Since"]) == 0 {
 		return true, nil
 	}
-	file, err := h.Backend.OpenFile(r.Context(), r.id, Range{})
+	file, err := h.Backend.OpenFile(r.Request, r.id, Range{})
 	if rpc.CodeOf(err) == rpc.NotFound && strings.HasSuffix(err.Error(), rpc.DeletedMarker) {
 		return true, nil
 	} else if rpc.CodeOf(err) == rpc.NotFound && strings.Contains(err.Error(), rpc.ImportableMarker) {

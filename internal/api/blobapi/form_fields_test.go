@@ -22,7 +22,7 @@ func TestFormFieldForExpiryIsRefused(t *testing.T) {
 		}
 		return form.checkEnd()
 	}
-	require.ErrorContains(t, readForm(encodeField("ttl", "3m")+file), "files do not expire")
-	require.ErrorContains(t, readForm(file+encodeField("ttl", "3m")), "files do not expire")
+	require.ErrorContains(t, readForm(encodeField("ttl", "3m")+file), "belongs in /dir/assign")
+	require.ErrorContains(t, readForm(file+encodeField("ttl", "3m")), "belongs in /dir/assign")
 	require.NoError(t, readForm(encodeField("ttl", "")+encodeField("type", "avatar")+file+encodeField("ttl", "0")))
 }

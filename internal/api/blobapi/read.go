@@ -17,7 +17,7 @@ import (
 var (
 	acceptRanges = []string{"bytes"}
 	noSniff      = []string{"nosniff"}
-	isGuessed    = []string{"true"}
+	trueValue    = []string{"true"}
 	// A sandboxed document has an origin of its own, and runs no script. Browsers play no media in one.
 	sandboxPolicy = []string{"sandbox"}
 )
@@ -56,7 +56,7 @@ func formatTime(unixSeconds int64) string {
 
 func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error) {
 	ctx := r.Context()
-	file, err := h.Backend.OpenFile(ctx, r.id, predictRange(r.Request))
+	file, err := h.Backend.OpenFile(r.Request, r.id, predictRange(r.Request))
 	if err != nil {
 		return 0, err
 	}
@@ -101,7 +101,10 @@ func (h *Handler) setFileHeaders(header http.Header, r fileRequest, info *FileIn
 	}
 	header["Accept-Ranges"], header["Cache-Control"] = acceptRanges, h.CacheControl
 	if info.ContentType == "" {
-		header[protocol.GuessedTypeHeader] = isGuessed
+		header[protocol.GuessedTypeHeader] = trueValue
+	}
+	if info.CacheControl != "" {
+		header["Cache-Control"], header[protocol.CollectionCacheHeader] = []string{info.CacheControl}, trueValue
 	}
 	DisableScripts(header, contentType)
 }

@@ -26,9 +26,9 @@ type deletedFile struct {
 	readableSize int64
 }
 
-func (f deletedFile) OpenFile(context.Context, fileid.ID, Range) (File, error) { return f, nil }
-func (f deletedFile) GetInfo() FileInfo                                        { return FileInfo{Size: 1 << 20} }
-func (f deletedFile) Close()                                                   {}
+func (f deletedFile) OpenFile(*http.Request, fileid.ID, Range) (File, error) { return f, nil }
+func (f deletedFile) GetInfo() FileInfo                                      { return FileInfo{Size: 1 << 20} }
+func (f deletedFile) Close()                                                 {}
 
 func (f deletedFile) Next(_ context.Context, offset, length int64) ([]byte, error) {
 	if offset >= f.readableSize {
@@ -115,7 +115,7 @@ type longFile struct {
 	writeErr chan error
 }
 
-func (f longFile) OpenFile(context.Context, fileid.ID, Range) (File, error) { return f, nil }
+func (f longFile) OpenFile(*http.Request, fileid.ID, Range) (File, error) { return f, nil }
 func (f longFile) GetInfo() FileInfo {
 	return FileInfo{Size: 1 << 40, Attributes: Attributes{ContentType: "video/mp4"}}
 }

@@ -30,7 +30,7 @@ func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter 
 	if !httpapi.RequireMethod(w, r, http.MethodPost) {
 		return 0, nil
 	}
-	query, err := httpapi.ParseQuery(r)
+	query, class, err := httpapi.ParseUploadQuery(r)
 	if err != nil {
 		return 0, err
 	}
@@ -40,7 +40,7 @@ func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter 
 	if err := checkWholeUpload(r.Header, query); err != nil {
 		return 0, err
 	}
-	upload := &Upload{Request: r, handler: h, writer: w, query: query}
+	upload := &Upload{Request: r, Class: class, handler: h, writer: w, query: query}
 	defer upload.content.memory.release()
 	info, publicAddress, err := submitter.SubmitFile(r.Context(), upload)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 
 // Upload is a request to save a file. It is valid until Backend.SaveFile returns.
 type Upload struct {
+	// Class has the parameters of a /submit.
+	Class   httpapi.ClassParameters
 	Request *http.Request
 	ID      fileid.ID
 	// Token is the request's token, which is not verified yet.

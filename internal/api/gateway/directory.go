@@ -42,7 +42,7 @@ func (s *Server) serveAssign(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	assignment, err := s.client.AssignWithOptions(r.Context(), client.AssignOptions{
+	assignment, err := selectClass(s.client, parameters.ClassParameters).AssignWithOptions(r.Context(), client.AssignOptions{
 		Count: int(parameters.Count), Rack: parameters.Rack, AllowPrefetched: true, SharedSignature: s.config.SharesBatchSignatures,
 		MaxSize: parameters.Limits.MaxSize, ContentTypes: parameters.Limits.ContentTypes,
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -23,7 +24,10 @@ const (
 
 // remoteFile adapts the client's sequential ranges to blobapi.File.
 type remoteFile struct {
-	server        *Server
+	server *Server
+	// client has the caller's read token, and getRange is one of its methods.
+	client        *client.Client
+	getRange      func(ctx context.Context, id string, offset, length int64) (*client.File, error)
 	info          client.FileInfo
 	reservedBytes int
 
@@ -39,12 +43,16 @@ type remoteFile struct {
 }
 
 // OpenFile implements blobapi.Backend.
-func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
+func (s *Server) OpenFile(r *http.Request, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
 	if err := s.readBuffers.Reserve(requestMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}
 	f := &remoteFile{server: s, info: client.FileInfo{ID: id.String()}, reservedBytes: requestMemory, source: http.NoBody}
-	err := f.openRange(ctx, expected.Offset, expected.Length)
+	f.client = s.client.WithReadToken(httpapi.GetReadToken(r))
+	if f.getRange = f.client.GetRange; r.Method == http.MethodDelete {
+		f.getRange = s.client.GetRangeAsOwner
+	}
+	err := f.openRange(r.Context(), expected.Offset, expected.Length)
 	if err == nil {
 		err = f.reserveSourceMemory()
 	}
@@ -74,7 +82,7 @@ func (f *remoteFile) reserveSourceMemory() error {
 func (f *remoteFile) OpenRanges(ctx context.Context, rangeHeader string) (err error) {
 	f.closeSource()
 	f.window, f.sourceStart, f.sourceOffset, f.sourceEnd = nil, 0, 0, 0
-	f.parts, f.closeParts, err = f.server.client.OpenRanges(ctx, f.info.ID, f.info.ETag, rangeHeader)
+	f.parts, f.closeParts, err = f.client.OpenRanges(ctx, f.info.ID, f.info.ETag, rangeHeader)
 	return err
 }
 
@@ -105,7 +113,7 @@ func (f *remoteFile) closeSource() {
 
 func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error {
 	f.closeSource()
-	file, err := f.server.client.GetRange(ctx, f.info.ID, offset, length)
+	file, err := f.getRange(ctx, f.info.ID, offset, length)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) 
 		return info, "", err
 	}
 	info, err = uploader{s.handler.Buffers}.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
-		return uploadUnlessInMinority(ctx, store, content, attributes)
+		return uploadUnlessInMinority(ctx, selectClass(store, upload.Class), content, attributes)
 	})
 	if err != nil {
 		return info, "", err

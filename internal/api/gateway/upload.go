@@ -91,7 +91,7 @@ func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info b
 		return info, "", err
 	}
 	info, err = s.uploader.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
-		return s.client.Upload(ctx, content, attributes)
+		return selectClass(s.client, upload.Class).Upload(ctx, content, attributes)
 	})
 	return info, s.getLocation(upload.Request).PublicURL, attributeRefusal(err)
 }
@@ -251,6 +251,6 @@ func convertInfo(info *client.FileInfo) blobapi.FileInfo {
 	checksum, _ := strconv.ParseUint(info.ETag, 16, 32) // A volume server has formatted it.
 	return blobapi.FileInfo{
 		Attributes: blobapi.Attributes{Name: info.Name, ContentType: info.ContentType, ModifiedAt: info.ModifiedAt.Unix()},
-		Size:       info.Size, Checksum: uint32(checksum),
+		Size:       info.Size, Checksum: uint32(checksum), CacheControl: info.CacheControl,
 	}
 }

@@ -20,13 +20,14 @@ type AssignParameters struct {
 	// Rack is empty for any rack.
 	Rack   string
 	Limits auth.Limits
+	ClassParameters
 }
 
 // ParseAssign returns the parameters of an assign. It takes an absent or zero count as 1, and SeaweedFS's
 // name for no rack as any rack.
 func ParseAssign(r *http.Request) (AssignParameters, error) {
 	parsed := AssignParameters{Count: 1}
-	parameters, err := ParseForm(r, "rack", "maxSize")
+	parameters, err := ParseForm(r, "collection", "ttl", "rack", "maxSize")
 	if err != nil || len(parameters) == 0 {
 		return parsed, err
 	}
@@ -39,6 +40,9 @@ func ParseAssign(r *http.Request) (AssignParameters, error) {
 	}
 	if rack := strings.TrimSpace(parameters.Get("rack")); rack != "DefaultRack" {
 		parsed.Rack = rack
+	}
+	if parsed.ClassParameters, err = parseClass(parameters); err != nil {
+		return parsed, err
 	}
 	var maxSize config.Size
 	if text := parameters.Get("maxSize"); parameters.Has("maxSize") && (maxSize.UnmarshalText([]byte(text)) != nil || maxSize == 0) {

@@ -31,7 +31,10 @@ func matchValues(alternatives string) *regexp.Regexp {
 	return regexp.MustCompile(`(?i)^(?:` + alternatives + `)$`)
 }
 
-const placementReason = "the cluster chooses the placement"
+const (
+	placementReason = "the cluster chooses the placement"
+	classReason     = "it belongs in /dir/assign, or in the URL of /submit"
+)
 
 var (
 	diskParameter  = unsupportedParameter{placementReason, matchValues("hdd")}
@@ -39,10 +42,10 @@ var (
 
 	// The hints for creating volumes (preallocate, writableVolumeCount, memoryMapMaxSizeMb) change no result, and pass.
 	unsupportedParameters = map[string]unsupportedParameter{
-		"ttl": {"files do not expire", matchValues("0+[mhdwy]?")},
+		"ttl": {classReason, matchValues("0+[mhdwy]?")},
 		// The digits count the additional copies in other data centers, racks and servers.
 		"replication": {"every file has three copies, as with " + Replication, matchValues("0{0,2}2|0?20|200|0?11|101|110")},
-		"collection":  {reason: "there are no collections"},
+		"collection":  {reason: classReason},
 		"dataCenter":  {placementReason, matchValues("DefaultDataCenter")},
 		"rack":        {reason: placementReason},
 		"dataNode":    {reason: placementReason},

@@ -44,8 +44,12 @@ func (d Redirector) narrowToken(r *http.Request) (string, error) {
 	token := auth.GetToken(r)
 	id, _, err := ParseFilePath(r.URL.Path)
 	switch {
-	case err != nil || token == "" || r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case err != nil:
 		return "", err
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		return GetReadToken(r), nil
+	case token == "":
+		return "", nil
 	case r.Method != http.MethodDelete:
 		return token, d.Auth.VerifyUploadToken(token, id.Volume, id.BaseKey)
 	}

@@ -28,6 +28,20 @@ func (m Marks) FindExpiry(key uint32) (expiresAtUnix int64, found bool) {
 	return m[index].ExpiresAtUnix, true
 }
 
+// HasExpired reports whether now has reached the expiry of key.
+func (m Marks) HasExpired(key uint32, now time.Time) bool {
+	expiresAtUnix, found := m.FindExpiry(key)
+	return found && expiresAtUnix <= now.Unix()
+}
+
+// FindFirstKey returns the lowest key from which on none expires before minExpiresAtUnix.
+func (m Marks) FindFirstKey(minExpiresAtUnix int64) uint32 {
+	for len(m) > 0 && m[len(m)-1].ExpiresAtUnix >= minExpiresAtUnix {
+		m = m[:len(m)-1]
+	}
+	return m.EndKey()
+}
+
 // Limit returns marks by which every key below endKey, which must be at least m.EndKey(), expires no later than expiresAtUnix.
 func (m Marks) Limit(endKey uint32, expiresAtUnix int64) Marks {
 	for len(m) > 0 && m[len(m)-1].ExpiresAtUnix >= expiresAtUnix {

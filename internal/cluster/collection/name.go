@@ -36,6 +36,14 @@ func IsReserved(name string) bool {
 	return name == protocol.ObjectCollection || name == protocol.UploadCollection || name == protocol.IndexCollection
 }
 
+// IsListed reports whether request asks for the files of a collection.
+func IsListed(name string, request *protocol.ListFilesRequest) bool {
+	if request.Collection != nil {
+		return name == *request.Collection
+	}
+	return !IsReserved(name)
+}
+
 // Class is the comparable form of protocol.VolumeClass. Its zero value is that of a volume without collection and expiry.
 type Class struct {
 	Collection string

@@ -19,6 +19,9 @@ const (
 	CollectionCacheHeader = "Smalti-Collection-Cache"
 )
 
+// QuotaMarker ends the message of an assign that fails because of a quota.
+const QuotaMarker = "the quota is exhausted"
+
 // The procedures of a metadata node for collections, numbered 430 to 439.
 var (
 	ConfigureCollection = rpc.Declare[ConfigureCollectionRequest, Collection](430, "ConfigureCollection", rpc.RoleAdmin)

@@ -18,6 +18,7 @@ import (
 type AdminCommand struct {
 	Volumes      volumesCommand      `cmd:"" help:"List volumes and their replicas."`
 	Disks        disksCommand        `cmd:"" help:"List the disks of the volume servers."`
+	Collection   collectionCommand   `cmd:"" help:"Create, change and list collections."`
 	Move         moveCommand         `cmd:"" help:"Move one replica to another server."`
 	Drain        drainCommand        `cmd:"" help:"Move all replicas off a server or a disk."`
 	RemoveServer removeServerCommand `cmd:"" help:"Forget a stopped server that has no replicas."`

@@ -33,7 +33,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 	input := newLineReader(listing)
 	outages, limiter := &outageTracker{store: store}, newTransferLimiter()
 	downloadFile := func(ctx context.Context, id fileid.ID, line string) error {
-		file, err := store.Get(ctx, id.String())
+		file, err := store.GetRangeAsOwner(ctx, id.String(), 0, -1)
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 	}
 	streamLimiter := newTransferLimiter()
 	downloadBySize := func(ctx context.Context, id fileid.ID, line string) error {
-		info, err := store.Stat(ctx, id.String())
+		info, err := store.StatAsOwner(ctx, id.String())
 		if err != nil {
 			return err
 		}

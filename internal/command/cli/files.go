@@ -81,7 +81,7 @@ func (c *GetCommand) Run(ctx context.Context) error {
 	if c.Length != nil {
 		length = int64(*c.Length)
 	}
-	file, err := store.GetRange(ctx, extractID(c.ID), int64(c.Offset), length)
+	file, err := store.GetRangeAsOwner(ctx, extractID(c.ID), int64(c.Offset), length)
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (c *StatCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	info, err := store.Stat(ctx, extractID(c.ID))
+	info, err := store.StatAsOwner(ctx, extractID(c.ID))
 	if err != nil {
 		return err
 	}

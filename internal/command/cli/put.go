@@ -33,6 +33,8 @@ type PutCommand struct {
 	Paths       []string `arg:"" name:"path" type:"rawpath" help:"Files, directories, or - for standard input."`
 	Name        string   `env:"-" help:"Name to store. Default: the file's base name."`
 	ContentType string   `env:"-" placeholder:"TYPE" help:"Media type to store. Default: by the name's extension."`
+	Collection  string   `env:"-" placeholder:"NAME" help:"Collection of the files."`
+	TTL         seconds  `name:"ttl" env:"-" placeholder:"DURATION" help:"Delete the files after this time, such as 90s or 30d."`
 	Parallel    int      `default:"512" help:"Most uploads in flight."`
 	JSON        bool     `help:"Print one JSON object for each file."`
 	config.Connection
@@ -134,7 +136,7 @@ func (c *PutCommand) uploadFile(ctx context.Context, store *client.Client, path 
 		content = &progressFile{File: file, bar: bar, reportedSize: offset}
 	}
 	attributes := client.Attributes{Name: name, ContentType: cmp.Or(c.ContentType, mime.TypeByExtension(filepath.Ext(name)))}
-	return store.Upload(ctx, content, attributes)
+	return store.WithCollection(c.Collection).WithTTL(c.TTL.toDuration()).Upload(ctx, content, attributes)
 }
 
 // sanitizeName replaces what a file system allows in a name and the cluster does not:

@@ -50,6 +50,7 @@ type Catalog struct {
 	unsyncedPins []uint64
 
 	importSettings, unsyncedImportSettings *protocol.ImportSettings
+	collections                            collectionRecords
 
 	marks markSet
 
@@ -114,6 +115,7 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 		}
 		c.syncedGeneration = cmp.Or(update.Generation, c.syncedGeneration)
 		c.importSettings = c.importSettings.SelectNewer(update.ImportSettings)
+		c.collections.stored = c.collections.stored.Merge(update.Collections...)
 		for _, file := range update.DeletedFiles {
 			volume, key := protocol.UnpackFile(file)
 			if c.entries[volume] == nil {
@@ -144,7 +146,7 @@ func (u *Update) countEntries() (entryCount int) {
 	for _, entry := range u.Entries {
 		entryCount += entry.getWeight()
 	}
-	return entryCount + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry + (len(u.PinnedDigests)+pinsPerEntry-1)/pinsPerEntry
+	return entryCount + len(u.Collections) + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry + (len(u.PinnedDigests)+pinsPerEntry-1)/pinsPerEntry
 }
 
 // getWeight returns the number of ordinary entries that take as much space as e.

@@ -83,7 +83,7 @@ func (c *Catalog) sumWeightsLocked() (entryCount int) {
 	for _, entry := range c.entries {
 		entryCount += entry.getWeight()
 	}
-	return entryCount
+	return entryCount + c.collections.stored.Len()
 }
 
 // startRewrite gives each entry its own frame, so damage takes only the entries that it touches.
@@ -92,6 +92,9 @@ func (c *Catalog) startRewrite(getPosition func() *history.Position) *rewriteSta
 	c.mutex.Lock()
 	for volume := range c.entries {
 		updates = append(updates, &Update{Entries: []*Entry{c.entries[volume].clone()}})
+	}
+	for _, settings := range c.collections.stored.List() {
+		updates = append(updates, &Update{Collections: []*protocol.Collection{settings}})
 	}
 	if c.importSettings != nil {
 		updates = append(updates, &Update{ImportSettings: c.importSettings})
@@ -139,7 +142,7 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	generation, pins := c.generation, c.takeUnsyncedPinsLocked()
-	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
+	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && len(c.collections.unsynced) == 0 && (generation == 0 || generation == c.syncedGeneration) &&
 		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
 		return nil
 	}
@@ -154,6 +157,7 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	clear(c.unsynced)
 	c.unsyncedTombstones = nil
 	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
+	update.Collections, c.collections.unsynced = c.collections.unsynced, nil
 	return update
 }
 
@@ -167,4 +171,5 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
 	c.unsyncedPins = slices.AppendSeq(c.unsyncedPins, maps.Keys(update.PinnedDigests))
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
+	c.collections.unsynced = append(update.Collections, c.collections.unsynced...)
 }

@@ -24,6 +24,7 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 		return c.GetClusterStatus(), nil
 	})
 	protocol.ListVolumeDetails.Handle(server, c.listVolumeDetails)
+	protocol.ListCollections.Handle(server, c.listCollections)
 	protocol.ListFiles.Handle(server, c.listFiles)
 	protocol.MoveReplica.Handle(server, c.moveReplica)
 	protocol.DrainServer.Handle(server, c.drainServer)

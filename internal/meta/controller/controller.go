@@ -18,10 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/process/node"
@@ -49,6 +51,10 @@ type Config struct {
 	Policy               scheduler.Config
 	// ListRequestedRacks, unless nil, returns the racks that this node's assigns have named recently.
 	ListRequestedRacks func() []string
+	// ListClassDemands, unless nil, returns the classes that are in use.
+	ListClassDemands func() []scheduler.ClassDemand
+	// ReadClock is needed only for volumes whose files expire.
+	ReadClock func(context.Context) (clock.Bounds, error)
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
@@ -68,20 +74,21 @@ type Log interface {
 
 // Controller turns the state of a cluster into the commands that maintain it.
 type Controller struct {
-	config     Config
-	state      *metadata.State
-	log        Log
-	logger     *slog.Logger
-	metrics    *metrics
-	health     *healthTracker
-	diskFaults diskFaultTracker
-	stalls     *stallTracker
-	queue      *queue
-	sweep      *sweep
-	lag        lagTracker
-	totals     totalsCache
-	demand     demandTracker
-	outOfSpace atomic.Bool
+	config      Config
+	state       *metadata.State
+	log         Log
+	logger      *slog.Logger
+	metrics     *metrics
+	health      *healthTracker
+	diskFaults  diskFaultTracker
+	stalls      *stallTracker
+	queue       *queue
+	sweep       *sweep
+	lag         lagTracker
+	totals      totalsCache
+	demand      demandTracker
+	outOfSpace  atomic.Bool
+	collections collectionState
 	// creationError, unless nil, is why uploads stop once the writable volumes are full.
 	creationError atomic.Pointer[error]
 	// restartDrainRounds counts down from restartDrainRoundCount.
@@ -114,6 +121,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
 		retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
 	}
+	c.collections.volumesRequested, c.collections.expiries = async.NewSignal(), map[uint32]expirySchedule{}
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
 	c.registerProcedures(environment.RPC)
@@ -128,7 +136,7 @@ func (c *Controller) observeState() {
 				return
 			}
 			if previous.State == metadata.Writable && current.State != metadata.Writable {
-				if status, found := c.state.GetVolumeStatus(current.ID); found && scheduler.IsFilled(status) {
+				if status, found := c.state.GetVolumeStatus(current.ID); found && scheduler.IsFilled(status) && current.Class.IsZero() {
 					c.demand.countFill()
 				}
 				if current.KeepsUncommitted {
@@ -166,12 +174,10 @@ func (c *Controller) Run(ctx context.Context) error {
 	for {
 		// The wall clock only staggers the nodes. Skew costs some lost races.
 		now := time.Now()
-		select {
-		case <-ctx.Done():
+		if !c.waitForRound(ctx, now.Add(-phase).Truncate(roundPeriod).Add(roundPeriod+phase).Sub(now)) {
 			return nil
-		case <-time.After(now.Add(-phase).Truncate(roundPeriod).Add(roundPeriod + phase).Sub(now)):
-			c.catchUpAndRunRound(ctx)
 		}
+		c.catchUpAndRunRound(ctx)
 	}
 }
 
@@ -222,6 +228,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 		racks = c.config.ListRequestedRacks()
 	}
 	creations := planner.PlanCreations(c.demand.predictFills(now, c.lag.getCatchUpTime()), racks...)
+	creations = planner.PlanClassCreations(creations, c.listClassDemands())
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(ctx, planner, now)
 	balanced := false
@@ -238,6 +245,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.createVolumes(ctx, creations)
 	c.changeVolumes(ctx, planner, changes, now)
 	c.removeReplacedServers(ctx)
+	c.expireFiles(ctx)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))
@@ -249,8 +257,10 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 func (c *Controller) assessCapacity(planner *scheduler.Planner) {
 	isOutOfSpace := c.restartDrainRounds.Add(-1) < 0 && planner.IsOutOfSpace()
 	c.outOfSpace.Store(isOutOfSpace)
+	err := planner.CheckCreation()
+	c.collections.lacksVolumeSpace.Store(c.restartDrainRounds.Load() < 0 && errors.Is(err, scheduler.ErrNoVolumeSpace))
 	// ErrNoVolumeSpace alone is no fault: the reservations of writable volumes may take all the space of a small cluster.
-	if err := planner.CheckCreation(); isOutOfSpace || errors.Is(err, scheduler.ErrTooFewDomains) {
+	if isOutOfSpace || errors.Is(err, scheduler.ErrTooFewDomains) {
 		c.creationError.Store(&err)
 	} else {
 		c.creationError.Store(nil)
@@ -293,6 +303,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 	}
 	for _, statuses := range byAvailableCount {
 		for _, status := range statuses {
+			c.observeExpiry(status.Volume)
 			ages := c.ages.observe(status, now)
 			// Before the plan, because progress or the return of a source restarts the stall time.
 			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))

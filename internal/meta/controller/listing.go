@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
@@ -24,6 +25,9 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
 	response.MayLackVolumes = c.state.HasUnseenVolumes() || c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
 	for _, volume := range volumes {
+		if !collection.IsListed(volume.Class.Collection, request) {
+			continue
+		}
 		if status, found := c.state.GetVolumeStatus(volume.ID); found && (volume.MayLackFiles || !c.state.IsVolumeConfirmed(status)) {
 			response.UncertainVolumes = append(response.UncertainVolumes, volume.ID)
 		}

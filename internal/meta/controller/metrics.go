@@ -47,6 +47,7 @@ func (m *metrics) countChanges(action string, err error, count int) {
 }
 
 func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
+	collectCollections(status.Collections, output)
 	var unreachableCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
 	for _, server := range status.Servers {
 		if !server.Reachable {

@@ -24,6 +24,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		WritableVolumeCount: uint64(totals.VolumeCounts[metadata.Writable]),
 		DrainingVolumeCount: uint64(totals.VolumeCounts[metadata.Draining]),
 		SealedVolumeCount:   uint64(totals.VolumeCounts[metadata.Sealing] + totals.VolumeCounts[metadata.Sealed]),
+		Collections:         c.describeCollections(),
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,

@@ -110,6 +110,8 @@ type observation struct {
 	grant                  uint64
 	isCompacting           bool
 	stateSince, grantSince time.Time
+	committedCount         uint32
+	commitTime             time.Time
 }
 
 func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) scheduler.Ages {
@@ -126,8 +128,11 @@ func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) schedul
 	if isCompacting := scheduler.IsCompacting(status); !found || observed.grant != volume.CompactionGrant || observed.isCompacting != isCompacting {
 		observed.grant, observed.isCompacting, observed.grantSince = volume.CompactionGrant, isCompacting, now
 	}
+	if !found || observed.committedCount != status.CommittedCount {
+		observed.committedCount, observed.commitTime = status.CommittedCount, now
+	}
 	a[volume.ID] = observed
-	return scheduler.Ages{State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince)}
+	return scheduler.Ages{State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince), Commit: now.Sub(observed.commitTime)}
 }
 
 // compactionFailures has the time of the last failed compaction of each volume that still has pending work.

@@ -23,6 +23,17 @@ func (s *State) ListWritableVolumes(class collection.Class) []*Volume {
 	return slices.DeleteFunc(c.resolveVolumes(c.writableByClass[class]), func(volume *Volume) bool { return volume.State != Writable })
 }
 
+// FindClass returns the class of the files whose ids name volumeID, which may be reserved for imports.
+func (s *State) FindClass(volumeID uint32) (class collection.Class, found bool) {
+	if volume := s.Volume(volumeID); volume != nil {
+		return volume.Class, true
+	}
+	if _, parts := s.GetImport(volumeID); len(parts) > 0 {
+		return parts[len(parts)-1].Class, true
+	}
+	return class, false
+}
+
 // indexClass requires indexMutex once the contents are published.
 func (c *contents) indexClass(volume *Volume, isWritable bool) {
 	if ids := c.writableByClass[volume.Class].update(volume.ID, isWritable); len(ids) > 0 {

@@ -2,9 +2,11 @@ package metaserver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -29,6 +31,12 @@ type assignRequest struct {
 	idCount, batchCount uint32
 	// rack, unless empty, must have a replica of the volume.
 	rack string
+	// collection and ttlSeconds are as in protocol.AssignRequest.
+	collection string
+	ttlSeconds uint32
+	// resolveClass sets these two.
+	class            collection.Class
+	minExpiresAtUnix int64
 }
 
 // assign appends to runs between 1 and request.idCount new ids, and returns when they expire.
@@ -48,6 +56,9 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 	}
 	excessLag, err := read.limitLag(ctx, time.Since(s.liveness.GetCatchUpTime()))
 	if err != nil {
+		return nil, time.Time{}, err
+	}
+	if err := read.resolveClass(ctx, &request); err != nil {
 		return nil, time.Time{}, err
 	}
 	runs, err = read.takeCurrentKeys(ctx, runs, request)
@@ -94,21 +105,23 @@ func (r linearizableRead) takeCurrentKeys(ctx context.Context, runs []keypool.Ru
 }
 
 func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypool.Run, request assignRequest) ([]keypool.Run, error) {
-	pool, err := s.keys.GetPool(request.rack)
-	if err != nil {
+	pool, err := s.keys.GetPool(keypool.Selector{Class: request.class, Rack: request.rack})
+	if errors.Is(err, keypool.ErrTooManyPools) {
+		return nil, rpc.Errorf(rpc.Overloaded, "%w", err)
+	} else if err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "rack %.64q: %w", request.rack, err)
 	}
-	if runs = pool.Take(runs, request.idCount, request.batchCount); len(runs) > 0 {
+	if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix); len(runs) > 0 {
 		return runs, nil
 	}
 	s.metrics.assignWaits.Inc()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for pool.Wait(ctx) == nil {
-		if runs = pool.Take(runs, request.idCount, request.batchCount); len(runs) > 0 {
+		if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix); len(runs) > 0 {
 			return runs, nil
 		}
-		if s.controller.IsOutOfSpace() && !pool.HasUsableVolume() {
+		if (s.controller.IsOutOfSpace() || !request.class.IsZero() && s.controller.LacksVolumeSpace()) && !pool.HasUsableVolume() {
 			return nil, rpc.Errorf(rpc.NoSpace, "no space: fewer than three volume servers have room for a new volume")
 		}
 	}
@@ -122,11 +135,14 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 	batchCount := max(1, request.BatchCount)
 	// Large batches get fewer ids, so that one call cannot empty the pool.
 	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))
-	runs, expiresAt, err := s.assign(ctx, nil, assignRequest{idCount, batchCount, request.Rack})
+	runs, expiresAt, err := s.assign(ctx, nil, assignRequest{
+		idCount: idCount, batchCount: batchCount, rack: request.Rack, collection: request.Collection, ttlSeconds: request.TtlSeconds,
+	})
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.AssignResponse{Runs: make([]*protocol.AssignedRun, len(runs)), ExpiresAtUnix: expiresAt.Unix()}
+	response.HonorsClass = request.Collection != "" || request.TtlSeconds != 0
 	for index, run := range runs {
 		assigned := &protocol.AssignedRun{
 			Volume: run.Volume, FirstKey: run.FirstKey, Locations: run.Locations, Macs: make([]uint64, run.IDCount),

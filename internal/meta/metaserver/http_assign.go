@@ -24,7 +24,9 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var buffer [1]keypool.Run
-	runs, expiresAt, err := s.assign(r.Context(), buffer[:0], assignRequest{1, parameters.Count, parameters.Rack})
+	runs, expiresAt, err := s.assign(r.Context(), buffer[:0], assignRequest{
+		idCount: 1, batchCount: parameters.Count, rack: parameters.Rack, collection: parameters.Collection, ttlSeconds: parameters.TTLSeconds,
+	})
 	if err != nil {
 		return err
 	}

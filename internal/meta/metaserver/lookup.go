@@ -19,7 +19,7 @@ type lookup struct {
 	fileid.ID
 	isFile bool
 	// These were true before the read round started.
-	wasVerified, wasSaved, wasConfirmed bool
+	wasVerified, wasSaved, wasConfirmed, mayHaveExpired bool
 }
 
 func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
@@ -32,7 +32,7 @@ func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 		return lookup{}, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	return lookup{
-		ID: id, isFile: true, wasVerified: verifyID(s.state.Volume(id.Volume), id),
+		ID: id, isFile: true, wasVerified: verifyID(s.state.Volume(id.Volume), id), mayHaveExpired: s.mayHaveExpired(id.Volume, id.Key()),
 		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved, wasConfirmed: s.confirmation.IsHistoryConfirmed() && s.confirmation.IsVolumeConfirmed(id.Volume),
 	}, nil
 }
@@ -54,7 +54,7 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		case err != nil:
 			responder.Reply(nil, err)
 		case s.confirmation.IsHistoryConfirmed() && l.wasConfirmed && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
-			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
+			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key()) && !l.mayHaveExpired):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
 			go func() { responder.Reply(read.finishLookup(responder.Context(), l)) }()
@@ -95,6 +95,11 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 	case l.isFile:
 		state := metadata.NotSaved
 		if volume != nil && (l.wasVerified || verifyID(volume, l.ID)) {
+			if l.mayHaveExpired {
+				if _, err := r.server.serveExpireFile(ctx, &protocol.ExpireFileRequest{File: protocol.PackFile(l.Volume, l.Key())}); err != nil {
+					return nil, err
+				}
+			}
 			state, err = r.getFileState(ctx, l.Volume, l.Key())
 			if err == nil && state == metadata.Saved && !l.wasSaved {
 				err = r.waitForEarlierDeletes(ctx, protocol.PackFile(l.Volume, l.Key()))

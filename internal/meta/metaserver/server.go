@@ -17,6 +17,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 	"github.com/mosaic-lens/smalti/internal/meta/controller"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -43,6 +44,7 @@ type Server struct {
 	liveness     *liveness.Tracker
 	keys         *keypool.Set
 	controller   *controller.Controller
+	clock        *clock.Quorum
 	recovery     *recovery.Service
 	confirmation *confirmation.Service
 
@@ -85,18 +87,20 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		CatchUp: s.catchUp, Logger: environment.Logger, Metrics: environment.Metrics,
 	})
 	s.recovery = recovery.NewService(s.state, s.log, environment)
+	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, time.Now)
 	s.keys = keypool.NewSet(keypool.Config{
+		ReadClock: s.clock.ReadBounds, RequestVolumes: func() { s.controller.RequestVolumes() },
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
 	})
 	environment.Admission.ExpectFailover()
 	s.assignLimiter = admission.NewAssignLimiter(admission.AssignConfig{
-		ListCoordinators: s.keys.Unconstrained.ListCoordinators, GetUploadRate: s.keys.Unconstrained.GetCommitRatePerNode, Metrics: environment.Metrics,
+		ListCoordinators: s.keys.ListCoordinators, GetUploadRate: s.keys.GetCommitRatePerNode, Metrics: environment.Metrics,
 	})
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
-		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed,
+		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed, ListClassDemands: s.keys.ListClassDemands, ReadClock: s.clock.ReadBounds,
 	}
 	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
@@ -110,6 +114,7 @@ func (s *Server) registerProcedures() {
 	server := s.environment.RPC
 	s.registerImportProcedures(server)
 	s.registerLossProcedures(server)
+	s.registerCollectionProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, requireMigratedInline(s, s.serveLookup))
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)

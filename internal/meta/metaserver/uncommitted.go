@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -27,7 +28,8 @@ func (s *Server) serveListUncommittedFiles(ctx context.Context, request *protoco
 		volumeID, key := protocol.UnpackFile(file)
 		// The caller cannot tell which files of a part it knows, since it knows them by their ids in SeaweedFS.
 		// Those of a volume that may lack files are probably saved.
-		if volume := s.state.Volume(volumeID); volume != nil && volume.Import == nil && !volume.MayLackFiles && s.state.FileState(volumeID, key) == metadata.NotSaved {
+		if volume := s.state.Volume(volumeID); volume != nil && volume.Import == nil && !volume.MayLackFiles &&
+			collection.IsListed(volume.Class.Collection, request) && s.state.FileState(volumeID, key) == metadata.NotSaved {
 			id := fileid.NewSigner(volumeID, volume.Secret[:]).Sign(key, 1)
 			response.Volumes = append(response.Volumes, &protocol.ListedFiles{Volume: volumeID, Keys: []uint32{key}, Macs: []uint64{id.MAC}})
 		}

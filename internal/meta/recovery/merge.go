@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -181,6 +182,7 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			KeepsUncommitted: v.mayHaveUncommitted(),
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.MayLackFiles, DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
+			Class: collection.DecodeClass(v.Class), ExpiryMarks: v.ExpiryMarks,
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.listPins(),
 	}

@@ -111,6 +111,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if err := p.mergeImports(servers); err != nil {
 		return nil, err
 	}
+	p.renewCollectionRevisions()
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
@@ -159,6 +160,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	}
 	for _, described := range slices.Concat(servers, nodes) {
 		p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.ImportSettings)
+		p.cluster.Collections = p.cluster.Collections.Merge(described.Collections...)
 		for _, position := range described.Positions {
 			if position.NextVolume != 0 { // From cluster version 3 on.
 				p.hasSyncedDeletes = p.hasSyncedDeletes || !position.IsMigrating
@@ -251,6 +253,7 @@ func (p *planner) addVolume(volume *MergedVolume) error {
 		return nil
 	}
 	p.summary.VolumeCount++
+	p.ensureCollection(volume.Class)
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
 	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
 	p.summary.UndecidedFileCount += uint64(len(volume.undecidedKeys))

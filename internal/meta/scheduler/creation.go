@@ -79,12 +79,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 			}
 			healthyCount++
 		} else if replicaset.HasUploadQuorum(len(disks)) && usableCount < targetCount {
-			// Two replicas can save files. The third catches up when it returns.
-			disks = p.chooseCopyset(disks, Unreachable)
-			// A replica on a dead server moves at once if it can, which drains the volume.
-			if usableCount == 0 || !p.hasMoveTarget(disks) {
-				disks = p.chooseCopyset(disks, Dead)
-			}
+			disks = p.completeDegradedCopyset(disks, usableCount)
 		}
 		if len(disks) < replicaset.VoterCount {
 			break
@@ -96,6 +91,17 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 		return nil
 	}
 	return command
+}
+
+// completeDegradedCopyset adds an unavailable disk to two reachable ones. usableCount volumes can take uploads already.
+func (p *Planner) completeDegradedCopyset(disks []*disk, usableCount int) []*disk {
+	// Two replicas can save files. The third catches up when it returns.
+	disks = p.chooseCopyset(disks, Unreachable)
+	// A replica on a dead server moves at once if it can, which drains the volume.
+	if usableCount == 0 || !p.hasMoveTarget(disks) {
+		disks = p.chooseCopyset(disks, Dead)
+	}
+	return disks
 }
 
 func (p *Planner) getCreationLimit() int {
@@ -196,7 +202,11 @@ func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*d
 
 // reserveVolume returns the largest volume that all of disks can take.
 func reserveVolume(disks []*disk) *metadata.NewVolume {
-	volume := &metadata.NewVolume{SizeLimitBytes: disks[0].sizeLimitBytes}
+	return reserveVolumeUpTo(disks, disks[0].sizeLimitBytes)
+}
+
+func reserveVolumeUpTo(disks []*disk, maxBytes uint64) *metadata.NewVolume {
+	volume := &metadata.NewVolume{SizeLimitBytes: maxBytes}
 	for _, d := range disks {
 		volume.SizeLimitBytes = min(volume.SizeLimitBytes, d.sizeLimitBytes, d.getAvailableBytes())
 	}

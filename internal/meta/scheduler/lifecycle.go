@@ -24,6 +24,8 @@ const (
 type Ages struct {
 	// State is the time in the current lifecycle state.
 	State time.Duration
+	// Commit is the time since the last commit.
+	Commit time.Duration
 	// CompactionGrant is the time since the current grant, or since its replica finished it.
 	CompactionGrant time.Duration
 	// Stalls has, for each replica of ListPendingCopies, the time without progress.
@@ -97,7 +99,7 @@ func (v *volumePlanner) isAvailable(replicaIndex int) bool {
 func (v *volumePlanner) planLifecycle() {
 	switch v.State {
 	case metadata.Writable:
-		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() || v.isAbandoned() {
+		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() || v.isAbandoned() || v.isIdle() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN})
 		}
 	case metadata.Draining:

@@ -60,12 +60,13 @@ type Planner struct {
 	// an older view always fail their compare-and-swap.
 	nextVolume       uint32
 	startedMoveCount uint64
-	// writable lists the volumes that stay writable after this round.
+	// writable lists the volumes of the zero class that stay writable after this round.
 	writable  []metadata.VolumeStatus
 	moveCount int
 	// outdated has the writable volumes that this round drains because of their format.
 	outdated map[uint32]bool
 	grouping grouping
+	classes  classVolumes
 	// detachedUploads is the cache of hasDetachedUpload.
 	detachedUploads map[uint32]bool
 	// unlimited lifts the job limits, to plan all of an operation at once.
@@ -153,12 +154,18 @@ func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
 	if p.isFull(status) {
 		return
 	}
-	p.writable = append(p.writable, status)
-	markIfDisjoint(disks)
+	if status.Class.IsZero() {
+		p.writable = append(p.writable, status)
+		markIfDisjoint(disks)
+		for _, d := range disks {
+			d.writableCount++
+		}
+	} else {
+		p.classes.add(status)
+	}
 	isBlocked := !replicaset.HasUploadQuorum(p.CountAvailableReplicas(status.Volume))
 	for index, d := range disks {
 		pendingBytes := subtractOrZero(status.Replicas[index].ReservedBytes, status.Statuses[index].SizeBytes)
-		d.writableCount++
 		d.pendingUploadBytes += pendingBytes
 		if isBlocked {
 			d.blockedUploadBytes += pendingBytes

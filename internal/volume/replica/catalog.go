@@ -58,6 +58,7 @@ func (m *Manager) PutVolume(d *Disk, volume *protocol.Volume) {
 // SyncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
 func (m *Manager) SyncCatalog(d *Disk) error {
 	d.catalog.PutImportSettings(m.session.GetImportSettings())
+	d.catalog.PutCollections(m.session.GetCollections())
 	return d.catalog.Sync(d.getPosition)
 }
 

@@ -55,6 +55,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 	source := m.session.DescribeSource()
 	source.MaxClusterVersion = uint32(version.MaxCluster)
 	source.LacksDisk = len(offers) < len(m.config.Disks.DescribeDisks())
+	collections := m.session.GetCollections()
 	source.ImportSettings, source.Offers = m.session.GetImportSettings(), offers
 	for _, d := range m.selectDisks(func(d *Disk) bool {
 		return slices.ContainsFunc(offers, func(offer *protocol.DiskOffer) bool { return offer.Disk == d.ID() })
@@ -64,6 +65,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 			source.Positions = append(source.Positions, d.getPosition())
 		}
 		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
+		collections = collections.Merge(d.catalog.GetCollections().List()...)
 		servers, unlisted, err := d.catalog.ReadServerList()
 		if err != nil {
 			return nil, rpc.Errorf(rpc.Unavailable, "read the server list in %s: %w", d.Directory(), err)
@@ -76,6 +78,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 		}
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
 	}
+	source.Collections = collections.List()
 	return source, nil
 }
 

@@ -21,10 +21,11 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 	ctx, cancel := context.WithTimeout(ctx, PersistCatalogsTimeout)
 	defer cancel()
 	m.session.RequestHeartbeat()
-	for m.config.Version.Get() < version.DecodeCluster(request.ClusterVersion) || m.witness.GetNewest() == nil ||
+	for m.config.Version.Get() < version.DecodeCluster(request.ClusterVersion) || m.witness.GetNewest() == nil || m.session.GetCollections().Revision() < request.CollectionRevision ||
 		m.session.GetImportSettings().GetRevision() < request.ImportRevision || request.IsMigrated && m.witness.GetNewest().GetIsMigrating() {
 		if !async.Sleep(ctx, SettingsPollInterval) {
-			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of cluster version %d and revision %d of the import settings", request.ClusterVersion, request.ImportRevision)
+			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of cluster version %d, revision %d of the import settings and revision %d of the collections",
+				request.ClusterVersion, request.ImportRevision, request.CollectionRevision)
 		}
 	}
 	m.mutex.RLock()

@@ -19,7 +19,10 @@ func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
 
 // AuthorizeDelete implements blobapi.Backend.
 func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) error {
-	return s.auth.VerifyDeleteToken(auth.GetToken(r), id)
+	if err := s.auth.VerifyDeleteToken(auth.GetToken(r), id); err != nil {
+		return err
+	}
+	return s.checkDeletable(r.Context(), id, "")
 }
 
 // SaveFile implements blobapi.Backend.

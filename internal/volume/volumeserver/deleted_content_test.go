@@ -24,7 +24,7 @@ func TestDeletedContentIsFoundInADownloadAndInARetiredReplica(t *testing.T) {
 		require.Contains(t, contents[0].Obstacle, expected)
 	}
 	c.waitUntil("the replica has no deleted content", func() bool { return len(findContents()) == 0 })
-	download, err := c.a.openFile(t.Context(), id)
+	download, _, err := c.a.openFile(t.Context(), id, readAccess{})
 	require.NoError(t, err)
 	c.a.delete(id).expect(http.StatusAccepted, "")
 	requireObstacle("downloads")

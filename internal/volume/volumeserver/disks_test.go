@@ -56,7 +56,7 @@ func TestRequestsSucceedWhileTheLocalDiskHangs(t *testing.T) {
 		c := startCluster(t)
 		content := makeContent(1, size)
 		id := c.save(content)
-		opened, err := c.a.openFile(t.Context(), id)
+		opened, _, err := c.a.openFile(t.Context(), id, readAccess{})
 		require.NoError(t, err)
 		defer opened.Close()
 		gate := make(chan struct{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
@@ -27,13 +28,24 @@ type download struct {
 	buffers        *bufferpool.Budget
 	reservedBytes  int
 	hasExtraBuffer bool
+	cacheControl   string
 }
 
 // OpenFile implements blobapi.Backend.
-func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
-	file, err := s.openDownload(func() (*read.File, error) { return s.openFile(ctx, id) })
+func (s *Server) OpenFile(r *http.Request, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
+	access, err := s.getHTTPAccess(r)
+	if err != nil {
+		return nil, err
+	}
+	var cacheControl string
+	file, err := s.openDownload(func() (file *read.File, err error) {
+		file, cacheControl, err = s.openFile(r.Context(), id, access)
+		return file, err
+	})
 	if errors.Is(err, replica.ErrReserved) {
-		return s.imported.Open(ctx, id.Needle(), expected)
+		return s.openImported(r.Context(), id, access, expected)
+	} else if err == nil {
+		file.(*download).cacheControl = cacheControl
 	}
 	return file, err
 }
@@ -63,7 +75,11 @@ func (s *Server) openDownload(open func() (*read.File, error)) (blobapi.File, er
 	return d, nil
 }
 
-func (d *download) GetInfo() blobapi.FileInfo { return convertInfo(&d.Info) }
+func (d *download) GetInfo() blobapi.FileInfo {
+	info := convertInfo(&d.Info)
+	info.CacheControl = d.cacheControl
+	return info
+}
 
 func (d *download) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
 	for end := offset + length; offset < end; {

@@ -9,24 +9,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
-	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
 
 // This file has the rules that the HTTP and RPC forms of the API share.
-
-// openFile does not distinguish an id that was never issued from a file that was never saved.
-func (s *Server) openFile(ctx context.Context, id fileid.ID) (*read.File, error) {
-	local, err := s.manager.Resolve(ctx, id.Volume)
-	if err != nil {
-		return nil, err
-	}
-	if !local.IsIssued(id) {
-		return nil, newNotIssuedError(rpc.NotFound, id)
-	}
-	return s.reads.NewReader(local).Open(ctx, id.Key())
-}
 
 func newNotIssuedError(code rpc.Code, id fileid.ID) error {
 	if id.IsNeedle {

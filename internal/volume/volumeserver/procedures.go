@@ -134,43 +134,51 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 	}
 	responder.Go(func() {
 		defer s.readBuffers.Unreserve(readMemory)
-		if err := s.serveGet(responder.Context(), request, reply); err != nil {
+		if err := s.serveGet(responder.Context(), request, responder.Role(), reply); err != nil {
 			reply(nil, err)
 		}
 	})
 }
 
 // serveGet calls reply, which must not retain the response, unless it fails.
-func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
+func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, role rpc.Role, reply func(*protocol.GetResponse, error)) error {
 	id, err := decodeID(request.Id)
 	if err != nil {
 		return err
 	}
-	file, err := s.openFile(ctx, id)
+	access, err := getFrameAccess(request, role)
+	if err != nil {
+		return err
+	}
+	file, cacheControl, err := s.openFile(ctx, id, access)
 	if errors.Is(err, replica.ErrReserved) {
-		return s.serveImportedGet(ctx, id, request, reply)
+		return s.serveImportedGet(ctx, id, access, request, reply)
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	return s.replyWithRange(ctx, file, &file.Info, request, reply)
+	info := encodeInfo(&file.Info)
+	info.CacheControl = cacheControl
+	return s.replyWithRange(ctx, file, info, request, reply)
 }
 
-func (s *Server) serveImportedGet(ctx context.Context, id fileid.ID, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
+func (s *Server) serveImportedGet(ctx context.Context, id fileid.ID, access readAccess, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
 	expected := blobapi.Range{Offset: int64(min(request.Offset, math.MaxInt64/2)), Length: int64(min(request.Length, protocol.MaxInlineSize))}
-	file, err := s.imported.Open(ctx, id.Needle(), expected)
+	file, err := s.openImported(ctx, id, access, expected)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	info := file.GetInfo()
-	return s.replyWithRange(ctx, file, &storage.FileInfo{Attributes: storage.Attributes(info.Attributes), Size: info.Size, Checksum: info.Checksum}, request, reply)
+	encoded := encodeInfo(&storage.FileInfo{Attributes: storage.Attributes(info.Attributes), Size: info.Size, Checksum: info.Checksum})
+	encoded.CacheControl = info.CacheControl
+	return s.replyWithRange(ctx, file, encoded, request, reply)
 }
 
 func (s *Server) replyWithRange(
-	ctx context.Context, file blobapi.RangeReader, info *storage.FileInfo, request *protocol.GetRequest, reply func(*protocol.GetResponse, error),
+	ctx context.Context, file blobapi.RangeReader, info *protocol.FileInfo, request *protocol.GetRequest, reply func(*protocol.GetResponse, error),
 ) (err error) {
-	response := &protocol.GetResponse{Info: encodeInfo(info)}
+	response := &protocol.GetResponse{Info: info}
 	offset := min(request.Offset, response.Info.Size)
 	length := min(request.Length, response.Info.Size-offset)
 	if length > protocol.MaxInlineSize {
@@ -206,6 +214,9 @@ func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*p
 	startTime := time.Now()
 	var size int64
 	id, err := decodeID(request)
+	if err == nil {
+		err = s.checkDeletable(ctx, id, request.ReservedCollection)
+	}
 	if err == nil {
 		size, err = s.DeleteFile(ctx, id)
 	}

@@ -74,7 +74,7 @@ func TestReadThatLosesItsCopiesToADeleteIsNotFound(t *testing.T) {
 	content := makeContent(1, largeSize)
 	id := c.save(content)
 	c.a.corrupt(content, 1000)
-	file, err := c.a.openFile(t.Context(), id)
+	file, _, err := c.a.openFile(t.Context(), id, readAccess{})
 	require.NoError(t, err)
 	defer file.Close()
 	c.b.delete(id).expect(http.StatusAccepted, "")

@@ -48,7 +48,7 @@ type candidate struct {
 // number of files that were committed since the previous call.
 func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	state := p.config.State
-	volumes := state.WritableVolumes()
+	volumes := state.ListWritableVolumes(p.class)
 	candidates := make([]candidate, 0, len(volumes))
 	var sizeBytes, freeBytes, fileCount uint64
 	for _, volume := range volumes {
@@ -163,7 +163,7 @@ func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 		}
 	}
 	unavailable := p.config.State.ListLocationsByRecency(unavailableServers)
-	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
+	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available, replicas: c.Replicas}
 	target.spansHosts = len(slices.Compact(hosts)) > 1
 	for first := range max(1, len(coordinators)) {
 		locations := slices.Concat(coordinators[first:], coordinators[:first], others, unavailable)

@@ -54,6 +54,8 @@ type demand struct {
 	freeBytes  uint64
 	batchCount int
 	batchTime  time.Time
+	// keysExpire is set in a class with a ttl, where each unused key costs a tombstone.
+	keysExpire bool
 }
 
 func newDemand() demand {
@@ -81,10 +83,14 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 
 // getTargetCount returns the number of keys to hold.
 func (d *demand) getTargetCount() int {
-	takeoverCount := min(max(idleHeldCount, d.commitsPerSecond*takeoverDuration.Seconds()), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
+	idleCount := float64(idleHeldCount)
+	if d.keysExpire {
+		idleCount = minHeldCount
+	}
+	takeoverCount := min(max(idleCount, d.commitsPerSecond*takeoverDuration.Seconds()), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
 	expectedCount := max(d.keysPerSecond*prefetchDuration.Seconds(), takeoverCount)
 	if !d.hasLargeFiles() {
-		expectedCount = max(expectedCount, idleHeldCount) // A burst of small files would exhaust fewer keys before the next grant.
+		expectedCount = max(expectedCount, idleCount) // A burst of small files would exhaust fewer keys before the next grant.
 	}
 	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }

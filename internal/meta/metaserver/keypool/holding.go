@@ -3,9 +3,11 @@ package keypool
 import (
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 // maxRangeCount bounds the remainders that batches leave in a holding.
@@ -20,8 +22,14 @@ type Target struct {
 	routes    []Route
 	epoch     uint64
 	available uint8
+	replicas  []metadata.ReplicaPlacement
 	// spansHosts is set if the routes start on more than one host.
 	spansHosts bool
+}
+
+// isCurrent reports whether volume, which may be nil, has changed at most by grants. Those with an expiry change the epoch.
+func (t *Target) isCurrent(volume *metadata.Volume) bool {
+	return volume != nil && (volume.Epoch == t.epoch || volume.Class.TTLSeconds != 0 && volume.State == metadata.Writable && slices.Equal(volume.Replicas, t.replicas))
 }
 
 // Route is an order of a volume's replicas, the available ones first. Clients
@@ -45,6 +53,9 @@ type holding struct {
 	routeIndex int
 	// committedCount is the volume's at the last refresh.
 	committedCount uint32
+	// So are expiryMarks. The keys below firstFreshKey expire soon, and are used only until others are granted.
+	expiryMarks   collection.Marks
+	firstFreshKey uint32
 }
 
 func (h *holding) countBacklog() (idCount uint32) {
@@ -104,15 +115,15 @@ func (h *holding) hasKeyBelow(keyLimit uint32) bool {
 	return len(h.ranges) > 0 && h.ranges[0].first < keyLimit
 }
 
-// countKeys returns the number of keys below keyLimit that are in whole batches.
+// countKeys returns the number of fresh keys below keyLimit that are in whole batches.
 // The receiver may be nil.
 func (h *holding) countKeys(keyLimit uint32, batchCount int) (keyCount int) {
 	if h == nil {
 		return 0
 	}
 	for _, r := range h.ranges {
-		if r.first < keyLimit {
-			keyCount += int(min(r.end, keyLimit)-r.first) / batchCount * batchCount
+		if first, end := max(r.first, h.firstFreshKey), min(r.end, keyLimit); first < end {
+			keyCount += int(end-first) / batchCount * batchCount
 		}
 	}
 	return keyCount

@@ -14,9 +14,11 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -37,16 +39,22 @@ type Config struct {
 	EncodeLocations func([]*protocol.Location) []byte
 	// NodeCount is the number of metadata nodes, each of which has a pool.
 	NodeCount int
+	// RequestVolumes is called while assigns wait for a class that has no volume. It must not block.
+	RequestVolumes func()
+	// ReadClock is needed only for classes with a ttl.
+	ReadClock func(context.Context) (clock.Bounds, error)
 }
 
 // Pool holds the granted keys of one process. It is safe for concurrent use.
 type Pool struct {
 	config Config
-	// rack, unless empty, has a replica of each volume, and that replica coordinates.
+	// class and rack are those of the Selector.
+	class            collection.Class
 	rack             string
 	refreshRequested async.Signal
 	grants           chan []metadata.KeyRange
-	// Only run uses the next three fields.
+	// Only run uses the next four fields.
+	clock        expiryClock
 	history      history
 	demand       demand
 	grantPending bool
@@ -64,6 +72,9 @@ type Pool struct {
 	takenCount, missedCount, largestBatch int
 	heldCount                             int
 	hasUsableVolume                       bool
+	// These two are the scheduler.ClassDemand of the last refresh.
+	requiredVolumeCount int
+	bytesPerSecond      float64
 	// refreshed is closed and replaced by each refresh.
 	refreshed chan struct{}
 }
@@ -82,19 +93,31 @@ type Run struct {
 	FirstKey, IDCount uint32
 }
 
-func newPool(config Config, rack string) *Pool {
-	return &Pool{
-		config: config, rack: rack, refreshRequested: async.NewSignal(), grants: make(chan []metadata.KeyRange, 1),
+func newPool(config Config, selector Selector) *Pool {
+	p := &Pool{
+		config: config, class: selector.Class, rack: selector.Rack, refreshRequested: async.NewSignal(), grants: make(chan []metadata.KeyRange, 1),
 		demand: newDemand(), holdings: make(map[uint32]*holding), refreshed: make(chan struct{}),
 	}
+	p.demand.keysExpire = p.class.TTLSeconds != 0
+	return p
 }
 
 // Take appends to runs between 1 and idCount ids of batchCount keys each, spread
 // over the active volumes. No key is returned twice. If there is none, it returns
 // runs unchanged, and Wait returns when another call is worthwhile.
 func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
+	return p.TakeUnexpired(runs, idCount, batchCount, 0)
+}
+
+// TakeUnexpired is Take for keys that do not expire before minExpiresAtUnix. It discards the others.
+func (p *Pool) TakeUnexpired(runs []Run, idCount, batchCount uint32, minExpiresAtUnix int64) []Run {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.class.TTLSeconds != 0 {
+		for _, source := range p.sources {
+			source.discardBelow(source.expiryMarks.FindFirstKey(minExpiresAtUnix))
+		}
+	}
 	p.largestBatch = max(p.largestBatch, int(batchCount))
 	for idCount > 0 {
 		run, found := p.takeRun(idCount, batchCount)
@@ -152,7 +175,7 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	source := p.sources[position]
 	// A new epoch may be a drain, a move or a key floor; the next refresh decides.
 	current := p.config.State.Volume(source.target.Volume)
-	if current != nil && current.Epoch == source.target.epoch {
+	if source.target.isCurrent(current) {
 		run.Target, run.Route = source.target, source.chooseRoute(p.getRouteRange(source.holding))
 		run.FirstKey, run.IDCount = source.take(min(idCount, maxRunLength), batchCount, source.keyLimit)
 		if source.hasKeyBelow(source.keyLimit) {

@@ -36,7 +36,7 @@ func (p *Pool) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		if requests := p.refresh(granted); len(requests) > 0 && !p.grantPending {
-			p.proposeGrant(requests)
+			p.proposeGrant(ctx, requests)
 		}
 		time.Sleep(minRefreshInterval)
 		timer.Reset(maxRefreshInterval - minRefreshInterval)
@@ -45,9 +45,13 @@ func (p *Pool) run(ctx context.Context) {
 
 // proposeGrant delivers its outcome to p.grants. The keys of a grant that fails
 // but takes effect later are never used by anyone.
-func (p *Pool) proposeGrant(requests []*metadata.KeyRequest) {
+func (p *Pool) proposeGrant(ctx context.Context, requests []*metadata.KeyRequest) {
+	command := &metadata.GrantKeyRanges{Requests: requests}
+	if p.stampGrant(ctx, command) != nil {
+		return // The next refresh tries again.
+	}
 	p.grantPending = true
-	p.config.Log.StartProposal(metadata.NewProposal(&metadata.GrantKeyRanges{Requests: requests}), func(result replog.Result, _ error) {
+	p.config.Log.StartProposal(metadata.NewProposal(command), func(result replog.Result, _ error) {
 		granted, _ := result.Value.([]metadata.KeyRange)
 		p.grants <- granted
 	})
@@ -76,6 +80,7 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 		}
 	}
 	p.rebuildSources(candidates)
+	p.updateClassDemand()
 	close(p.refreshed)
 	p.refreshed = make(chan struct{})
 	return p.planRequests(candidates)
@@ -102,6 +107,7 @@ func (p *Pool) rebuildSources(candidates []candidate) {
 		}
 		holding.target, holding.committedCount = p.updateTarget(holding.target, c), c.CommittedCount
 		holding.discardBelow(c.KeyFloor())
+		p.markStaleKeys(holding, c.Volume)
 		p.heldCount += holding.countKeys(fileid.KeyLimit, 1)
 		if c.rank == rankHealthy && holding.hasKeyBelow(c.keyLimit) {
 			p.sources = append(p.sources, source{holding, rankHealthy, c.keyLimit})

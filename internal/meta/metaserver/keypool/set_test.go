@@ -11,10 +11,10 @@ import (
 func TestRackPoolAssignsVolumesThatTheRackCoordinates(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.createVolumes(4, 30<<30)
-		_, err := c.sets[0].GetPool("rack9")
+		_, err := c.sets[0].GetPool(Selector{Rack: "rack9"})
 		require.ErrorIs(t, err, ErrUnknownRack)
 		for index, set := range c.sets {
-			c.pools[index], err = set.GetPool("rack1")
+			c.pools[index], err = set.GetPool(Selector{Rack: "rack1"})
 			require.NoError(t, err)
 		}
 		c.update(func() {})
@@ -33,7 +33,7 @@ func TestIdleRackPoolIsRemoved(t *testing.T) {
 		c.createVolumes(4, 30<<30)
 		set := c.sets[0]
 		useRack := func(rack string) {
-			pool, err := set.GetPool(rack)
+			pool, err := set.GetPool(Selector{Rack: rack})
 			require.NoError(t, err)
 			c.update(func() {})
 			require.Len(t, pool.Take(nil, 1, 1), 1)
@@ -41,7 +41,7 @@ func TestIdleRackPoolIsRemoved(t *testing.T) {
 		useRack("rack0")
 		for range 4 {
 			useRack("rack1")
-			time.Sleep(rackIdleTimeout / 2)
+			time.Sleep(poolIdleTimeout / 2)
 		}
 		require.Equal(t, []string{"rack1"}, set.ListRacks())
 		useRack("rack0")

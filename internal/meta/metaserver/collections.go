@@ -1,0 +1,123 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+func (s *Server) registerCollectionProcedures(server *rpc.Server) {
+	protocol.ConfigureCollection.Handle(server, s.serveConfigureCollection)
+	protocol.GetCollection.Handle(server, s.serveGetCollection)
+	protocol.IssueReadToken.Handle(server, s.serveIssueReadToken)
+	protocol.ExpireFile.Handle(server, s.serveExpireFile)
+}
+
+func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) (*protocol.Collection, error) {
+	name, err := collection.ParseName(request.Name)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	if err := s.configureCollection(ctx, request); err != nil {
+		return nil, err
+	}
+	return s.state.Collections().Find(name), s.persistImportSettings(ctx)
+}
+
+func (s *Server) configureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) error {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return err
+	}
+	if err := s.state.CheckFinalized(); err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	command := &metadata.ConfigureCollection{Request: request, BaseRevision: uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery}
+	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if refusal, isRefused := result.Value.(error); isRefused {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", refusal)
+	}
+	return err
+}
+
+func (s *Server) serveGetCollection(ctx context.Context, request *protocol.CollectionName) (*protocol.Collection, error) {
+	read, err := s.runClientRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return read.getCollection(ctx, request.Name)
+}
+
+// getCollection returns the current settings of a collection.
+func (r linearizableRead) getCollection(ctx context.Context, name string) (*protocol.Collection, error) {
+	if err := r.waitForSlots(ctx, r.round.ListConflictSlots(metadata.CollectionsConflictKey)); err != nil {
+		return nil, err
+	}
+	settings, err := r.server.state.Collections().LookUp(name)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return settings, nil
+}
+
+// resolveClass sets request.class and request.minExpiresAtUnix, and enforces the quota.
+func (r linearizableRead) resolveClass(ctx context.Context, request *assignRequest) (err error) {
+	s := r.server
+	// No setting changes the class of a plain assign, so it never waits for the total order.
+	if request.collection == "" && request.ttlSeconds == 0 {
+		return s.controller.CheckQuota(s.state.Collections().Find(""))
+	}
+	if s.state.CheckFinalized() != nil {
+		if err := r.waitForAll(ctx); err != nil {
+			return err
+		} else if err := s.state.CheckFinalized(); err != nil {
+			return rpc.Errorf(rpc.InvalidArgument, "collection and ttl: %w", err)
+		}
+	}
+	settings, err := r.getCollection(ctx, request.collection)
+	if err != nil {
+		return err
+	}
+	if request.class, err = collection.SelectClass(settings, request.ttlSeconds); err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	if request.class.TTLSeconds != 0 {
+		ctx, cancel := context.WithDeadline(ctx, r.deadline)
+		defer cancel()
+		bounds, err := s.clock.ReadBounds(ctx)
+		if err != nil {
+			return rpc.Errorf(rpc.Unavailable, "read the clocks for a ttl: %w", err)
+		}
+		request.minExpiresAtUnix = request.class.ComputeMinExpiry(bounds.Latest.Add(requestTimeout))
+	}
+	return s.controller.CheckQuota(settings)
+}
+
+// mayHaveExpired reports whether this node's own clock has reached the expiry of a file that is not deleted yet.
+func (s *Server) mayHaveExpired(volumeID, key uint32) bool {
+	volume := s.state.Volume(volumeID)
+	return volume != nil && len(volume.ExpiryMarks) > 0 && volume.ExpiryMarks.HasExpired(key, time.Now()) && s.state.FileState(volumeID, key) != metadata.Deleted
+}
+
+// serveExpireFile keeps a read from overtaking the controllers, as after a downtime or during a backlog of expiries.
+func (s *Server) serveExpireFile(ctx context.Context, request *protocol.ExpireFileRequest) (*protocol.Empty, error) {
+	volumeID, key := protocol.UnpackFile(request.File)
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	volume, err := s.state.LookUpVolume(volumeID)
+	if errors.Is(err, metadata.ErrVolumeDropped) {
+		return new(protocol.Empty), nil
+	} else if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "volume id %d: %w", volumeID, err)
+	}
+	bounds, err := s.clock.ReadBounds(ctx)
+	if err != nil || !volume.ExpiryMarks.HasExpired(key, bounds.Earliest) {
+		return new(protocol.Empty), err
+	}
+	return s.serveDelete(ctx, &protocol.DeleteRequest{Files: []uint64{request.File}})
+}

@@ -1,0 +1,54 @@
+package metaserver
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// IssueReadToken implements httpapi.Locator.
+func (s *Server) IssueReadToken(r *http.Request, id string, lifetimeSeconds uint32) (string, error) {
+	if err := s.environment.Auth.Authorize(r, auth.ScopeAPI); err != nil {
+		return "", err
+	}
+	response, err := s.serveIssueReadToken(r.Context(), &protocol.IssueReadTokenRequest{FileId: id, LifetimeSeconds: lifetimeSeconds})
+	return response.GetToken(), err
+}
+
+// serveIssueReadToken does not check that the file is saved, just as an application that signs the token itself does not.
+func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.IssueReadTokenRequest) (*protocol.IssueReadTokenResponse, error) {
+	id, err := fileid.ParseAny(request.FileId)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	read, err := s.runClientRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	class, found := s.state.FindClass(id.Volume)
+	if !found {
+		if err := read.waitForAll(ctx); err != nil {
+			return nil, err
+		}
+		if class, found = s.state.FindClass(id.Volume); !found {
+			_, err := s.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume})
+			return new(protocol.IssueReadTokenResponse), err
+		}
+	}
+	settings, err := read.getCollection(ctx, class.Collection)
+	switch {
+	case err != nil || !class.IsPrivate:
+		return new(protocol.IssueReadTokenResponse), err
+	case collection.IsReserved(class.Collection):
+		return nil, rpc.Errorf(rpc.PermissionDenied, "file %v is in the reserved collection %q, which has no read tokens", id, class.Collection)
+	}
+	// The expiry is rounded up, so the token is valid for its whole lifetime.
+	expiresAt := time.Now().Add(time.Duration(request.LifetimeSeconds)*time.Second + time.Second - 1)
+	return &protocol.IssueReadTokenResponse{Token: collection.SignReadToken(settings.ReadKey, collection.ReadClaims{ID: id, ExpiresAt: expiresAt})}, nil
+}

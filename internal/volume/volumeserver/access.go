@@ -1,0 +1,170 @@
+package volumeserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/read"
+	"github.com/mosaic-lens/smalti/internal/volume/replica"
+)
+
+// This file decides who may read or delete the files of a collection, and how their replies are cached.
+
+// readAccess is what the caller of a read has presented.
+type readAccess struct {
+	token string
+	// reservedCollection is set only for a caller with the privilege of a client.
+	reservedCollection string
+	// isForDelete is set for the conditions of an authorized delete, which return no content.
+	isForDelete bool
+}
+
+func (s *Server) getHTTPAccess(r *http.Request) (readAccess, error) {
+	access := readAccess{httpapi.GetReadToken(r), r.Header.Get(protocol.ReservedCollectionHeader), r.Method == http.MethodDelete}
+	if isNode := r.TLS != nil && len(r.TLS.VerifiedChains) > 0; access.reservedCollection == "" || isNode {
+		return access, nil
+	}
+	return access, s.auth.Authorize(r, auth.ScopeAPI)
+}
+
+func getFrameAccess(request *protocol.GetRequest, role rpc.Role) (readAccess, error) {
+	access := readAccess{token: request.ReadToken, reservedCollection: request.Id.GetReservedCollection()}
+	if access.reservedCollection != "" && role < rpc.RoleClient {
+		return access, rpc.Errorf(rpc.PermissionDenied, "a reserved collection needs the role %s; the connection has the role %s", rpc.RoleClient, role)
+	}
+	return access, nil
+}
+
+// checkReservedCollection keeps the files of a reserved collection from all callers but those that name it, and those from all other files.
+func checkReservedCollection(id fileid.ID, actualName, statedName string) error {
+	switch {
+	case statedName == "" && collection.IsReserved(actualName):
+		return rpc.Errorf(rpc.PermissionDenied, "file %v is in the reserved collection %q, and is reachable only through the API that stored it", id, actualName)
+	case statedName != "" && (statedName != actualName || !collection.IsReserved(statedName)):
+		return rpc.Errorf(rpc.PermissionDenied, "file %v is not in a reserved collection named %.64q", id, statedName)
+	}
+	return nil
+}
+
+// checkDeletable applies checkReservedCollection to a delete.
+func (s *Server) checkDeletable(ctx context.Context, id fileid.ID, reservedCollection string) error {
+	local, err := s.resolveForWrite(ctx, id)
+	switch {
+	case errors.Is(err, replica.ErrDropped):
+		return nil
+	case errors.Is(err, replica.ErrReserved):
+		return checkReservedCollection(id, "", reservedCollection)
+	case err != nil:
+		return err
+	}
+	return checkReservedCollection(id, local.Volume().Class.GetCollection(), reservedCollection)
+}
+
+// openFile also returns the result of authorizeRead. It does not distinguish an id that was never issued from a file that was never saved.
+func (s *Server) openFile(ctx context.Context, id fileid.ID, access readAccess) (_ *read.File, cacheControl string, err error) {
+	local, err := s.manager.Resolve(ctx, id.Volume)
+	if err != nil {
+		return nil, "", err
+	}
+	if !local.IsIssued(id) {
+		return nil, "", newNotIssuedError(rpc.NotFound, id)
+	}
+	class := local.Volume().Class
+	var barrier *metaclient.Barrier
+	// The read key and the expiry marks must be current. A cache setting may be as old as a heartbeat.
+	if local.Volume().RequiresLog() {
+		if barrier, err = s.session.WaitForBarrier(ctx, time.Now().Add(timeouts.Request)); err != nil {
+			return nil, "", err
+		}
+	}
+	isSameFile := func(other fileid.ID) bool {
+		return !other.IsNeedle && other.Volume == id.Volume && other.Key() == id.Key()
+	}
+	validUntil, err := s.authorizeRead(id, class, access, isSameFile)
+	if err != nil {
+		return nil, "", err
+	}
+	if expiresAtUnix, expires := collection.Marks(local.Volume().ExpiryMarks).FindExpiry(id.Key()); expires {
+		expiresAt := time.Unix(expiresAtUnix, 0)
+		if validUntil = selectEarlier(validUntil, expiresAt); !time.Now().Before(expiresAt) {
+			// This server's clock only prompts the question. A new barrier brings the answer.
+			if barrier, err = nil, s.expireFile(ctx, id); err != nil {
+				return nil, "", err
+			}
+		}
+	}
+	file, err := s.reads.NewReader(local).OpenAfter(ctx, id.Key(), barrier)
+	return file, s.formatCacheControl(class, validUntil), err
+}
+
+func (s *Server) expireFile(ctx context.Context, id fileid.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	return s.session.ExpireFile(ctx, id.Volume, id.Key())
+}
+
+// selectEarlier takes a zero time as no limit.
+func selectEarlier(limit, other time.Time) time.Time {
+	if limit.IsZero() || !other.IsZero() && other.Before(limit) {
+		return other
+	}
+	return limit
+}
+
+// authorizeRead returns when the permission ends, or a zero time if it does not. For a private class, it must follow a barrier.
+func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access readAccess, isSameFile func(fileid.ID) bool) (validUntil time.Time, err error) {
+	if err := checkReservedCollection(id, class.GetCollection(), access.reservedCollection); err != nil {
+		return validUntil, err
+	}
+	if !class.GetIsPrivate() || access.reservedCollection != "" || access.isForDelete {
+		return validUntil, nil
+	}
+	if access.token == "" {
+		return validUntil, rpc.Errorf(rpc.Unauthenticated, "file %v is private: send a read token as the parameter %s", id, auth.TokenParameter)
+	}
+	settings := s.session.GetCollections().Get(class.Collection)
+	if settings == nil {
+		return validUntil, rpc.Errorf(rpc.Unavailable, "this server lacks the read key for file %v", id)
+	}
+	claims, err := collection.VerifyReadToken(settings.ReadKey, access.token, time.Now())
+	if err != nil {
+		return validUntil, rpc.Errorf(rpc.Unauthenticated, "%w", err)
+	} else if !isSameFile(claims.ID) {
+		return validUntil, rpc.Errorf(rpc.PermissionDenied, "the read token is for another file")
+	}
+	return claims.ExpiresAt, nil
+}
+
+// formatCacheControl returns "" if the setting of the node that replies to the user applies.
+func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil time.Time) string {
+	settings := s.session.GetCollections().Find(class.GetCollection())
+	maxAge := time.Duration(settings.GetCacheMaxAgeSeconds()) * time.Second
+	if settings != nil && settings.CacheMaxAgeSeconds == nil && !class.GetIsPrivate() {
+		if validUntil.IsZero() && class.GetTtlSeconds() == 0 {
+			return ""
+		}
+		maxAge = s.config.CacheMaxAge
+	}
+	if !validUntil.IsZero() || class.GetTtlSeconds() != 0 {
+		maxAge = min(maxAge, max(0, time.Until(validUntil))).Truncate(time.Second)
+	}
+	switch {
+	case !class.GetIsPrivate():
+		return blobapi.NewCacheControl(maxAge)[0]
+	case maxAge == 0:
+		return "private, no-store"
+	}
+	return "private, max-age=" + strconv.FormatInt(int64(maxAge/time.Second), 10)
+}
