@@ -113,6 +113,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/log
             - github.com/mosaic-lens/smalti/internal/process
             - github.com/mosaic-lens/smalti/internal/meta
+            - github.com/mosaic-lens/smalti/internal/index/indexrpc
             - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/internal/disk/catalog
             - github.com/mosaic-lens/smalti/internal/disk/storage

@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexserver"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
@@ -31,6 +35,7 @@ func (a *indexAddresses) normalizeIndex() (err error) {
 type indexFlags struct {
 	SecretKeyFile string      `group:"Index" type:"path" placeholder:"FILE" help:"64 hex digits that encrypt the secrets of access keys. Required, and the same on each index node."`
 	CacheSize     config.Size `group:"Index" default:"256MiB" help:"Memory for blocks of the store."`
+	RestorePoint  string      `group:"Index" placeholder:"POINT" help:"State in the archive from which the index was restored. It stays in the config of every index node."`
 	config.IndexSettings
 }
 
@@ -47,8 +52,15 @@ func (f *indexFlags) newNodeConfig(process *node.Config, addresses indexAddresse
 	case f.SecretKeyFile == "":
 		return indexnode.Config{}, errors.New(`--secret-key-file is required; "smalti init --index" generates it`)
 	}
+	var restorePoint archive.Point
+	if text := strings.TrimSpace(f.RestorePoint); text != "" {
+		var err error
+		if restorePoint, err = archive.ParsePoint(text); err != nil {
+			return indexnode.Config{}, fmt.Errorf("--restore-point: %w", err)
+		}
+	}
 	return indexnode.Config{
-		ClusterID: process.ClusterID, Directory: directory, Addresses: addresses.Index, NodeIndex: nodeIndex,
+		ClusterID: process.ClusterID, Directory: directory, Addresses: addresses.Index, NodeIndex: nodeIndex, RestorePoint: restorePoint,
 		Limits: indexnode.Limits{CacheBytes: int64(f.CacheSize)},
 		Settings: &schema.Settings{
 			LifecycleDayMs: f.LifecycleDay.Milliseconds(), GarbageDelayMs: f.GarbageDelay.Milliseconds(),
@@ -90,6 +102,9 @@ func (c *bootstrapCommand) bootstrapIndexNode(ctx context.Context) error {
 	if err != nil {
 		return cli.MarkUsageError(err)
 	}
+	if nodeConfig.RestorePoint != (archive.Point{}) && !c.AcceptLoss {
+		return cli.MarkUsageError(errors.New("a restore undoes the S3 writes, deletes and key revocations after --restore-point; pass --accept-loss"))
+	}
 	if nodeConfig.Peers, err = c.Flags.NewPeerPool(); err != nil {
 		return err
 	}
@@ -97,5 +112,15 @@ func (c *bootstrapCommand) bootstrapIndexNode(ctx context.Context) error {
 	if err := cmp.Or(indexnode.CheckBootstrap(ctx, nodeConfig), ctx.Err()); err != nil {
 		return err
 	}
-	return indexnode.Bootstrap(nodeConfig)
+	tlsConfig, err := c.Flags.LoadClientTLS()
+	if err != nil {
+		return err
+	}
+	files, err := client.New(client.Config{Addresses: c.Flags.Metadata, TLS: tlsConfig})
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	nodeConfig.Archive = clusterfiles.NewArchiveStorage(files)
+	return indexnode.Bootstrap(ctx, nodeConfig)
 }

@@ -66,6 +66,7 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 type bootstrapCommand struct {
 	Flags         metadataFlags `embed:""`
 	FirstVolumeID uint32        `default:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\". Give every node the same."`
+	AcceptLoss    bool          `group:"Index" env:"-" help:"Restore an index node from --restore-point, and give up the later changes."`
 	IndexFlags    indexFlags    `embed:""`
 }
 

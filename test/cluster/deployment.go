@@ -27,7 +27,7 @@ func Deploy(t testing.TB, binary string, racks []string) *Cluster {
 // DeployInSubnet is Deploy with the addresses 127.*.subnet.*, so that several clusters can share a network namespace.
 func DeployInSubnet(t testing.TB, binary string, racks []string, subnet int) *Cluster {
 	t.Helper()
-	return deploy(t, binary, racks, func(role string, index int) string {
+	return deploy(t, binary, racks, 0, func(role string, index int) string {
 		if role == RoleMetadata {
 			return fmt.Sprintf("127.1.%d.%d:9333", subnet, index+1)
 		}
@@ -38,14 +38,24 @@ func DeployInSubnet(t testing.TB, binary string, racks []string, subnet int) *Cl
 // DeployOnFreePorts is Deploy with every node on 127.0.0.1, which needs no namespace.
 func DeployOnFreePorts(t testing.TB, racks []string) *Cluster {
 	t.Helper()
-	port := ReservePorts(t, deployedMetadataNodeCount+len(racks)) - 1
-	return deploy(t, BuildBinary(t), racks, func(string, int) string {
+	return deployOnFreePorts(t, racks, 0)
+}
+
+// DeployWithIndex is DeployOnFreePorts with three index nodes.
+func DeployWithIndex(t testing.TB, racks []string) *Cluster {
+	t.Helper()
+	return deployOnFreePorts(t, racks, 3)
+}
+
+func deployOnFreePorts(t testing.TB, racks []string, indexNodeCount int) *Cluster {
+	port := ReservePorts(t, deployedMetadataNodeCount+len(racks)+indexNodeCount) - 1
+	return deploy(t, BuildBinary(t), racks, indexNodeCount, func(string, int) string {
 		port++
 		return formatLoopbackAddress(port)
 	})
 }
 
-func deploy(t testing.TB, binary string, racks []string, allocateAddress func(role string, index int) string) *Cluster {
+func deploy(t testing.TB, binary string, racks []string, indexNodeCount int, allocateAddress func(role string, index int) string) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, processes: startProcessGroup(t)}
 	c.environment = []string{clockFileVariable + "=" + c.getClockPath()}
 	t.Cleanup(c.shutDown)
@@ -62,9 +72,13 @@ func deploy(t testing.TB, binary string, racks []string, allocateAddress func(ro
 		output, err := exec.Command(binary, arguments...).CombinedOutput()
 		require.NoError(t, err, "smalti %q: %s", arguments, output)
 	}
-	runBinary("init", "--setup-dir", c.getSetupPath(),
-		"--metadata", strings.Join(ListAddresses(c.MetadataNodes), ","), "--volume", strings.Join(placements, ","))
-	for _, node := range c.MetadataNodes {
+	arguments := []string{"init", "--setup-dir", c.getSetupPath(), "--metadata", strings.Join(ListAddresses(c.MetadataNodes), ","), "--volume", strings.Join(placements, ",")}
+	for i := range indexNodeCount {
+		node := c.newDeployedNode(binary, RoleIndex, i, allocateAddress(RoleIndex, i))
+		c.IndexNodes, arguments = append(c.IndexNodes, node), append(arguments, "--index", node.Address)
+	}
+	runBinary(arguments...)
+	for _, node := range slices.Concat(c.MetadataNodes, c.IndexNodes) {
 		runBinary(append([]string{"bootstrap"}, node.Command[2:]...)...)
 	}
 	c.loadCredentials()

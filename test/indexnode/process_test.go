@@ -72,7 +72,7 @@ func startProcesses(t *testing.T, limits indexnode.Limits) (processes []*process
 	c = newClient(t, rpc.Dialer{}, addresses)
 	for index := range nodeCount {
 		p := &process{t: t, config: processConfig{t.TempDir(), addresses, index, limits}, client: c.selectNode(index)}
-		require.NoError(t, indexnode.Bootstrap(p.config.newNodeConfig()))
+		require.NoError(t, indexnode.Bootstrap(t.Context(), p.config.newNodeConfig()))
 		p.startNode()
 		t.Cleanup(p.killNode)
 		processes = append(processes, p)

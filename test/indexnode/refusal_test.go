@@ -95,7 +95,7 @@ func TestUsedDirectoryIsRefused(t *testing.T) {
 		h, bucketID := s.hosts[0], s.client.createBucket(t)
 		require.ErrorIs(t, indexnode.New(h.config).Run(t.Context()), vfs.ErrLocked)
 		require.NoError(t, h.stopNode())
-		require.ErrorIs(t, indexnode.Bootstrap(h.config), replog.ErrBootstrapped)
+		require.ErrorIs(t, indexnode.Bootstrap(t.Context(), h.config), replog.ErrBootstrapped)
 		foreign := h.config
 		foreign.ClusterID = "other"
 		require.ErrorContains(t, indexnode.New(foreign).Run(t.Context()), `expected "format 1 of cluster other"`)

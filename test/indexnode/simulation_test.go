@@ -47,7 +47,7 @@ func runSimulation(t *testing.T, seed uint64, nodeCount int, limits indexnode.Li
 				ClusterID: clusterID, Directory: "/index", Addresses: addresses, NodeIndex: index, Limits: limits, FS: h.disk, Authorize: authorizeAll,
 				Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", index),
 			}
-			require.NoError(t, indexnode.Bootstrap(h.config))
+			require.NoError(t, indexnode.Bootstrap(t.Context(), h.config))
 			h.startNode()
 			t.Cleanup(func() { h.crashNode(vfs.DropUnsynced) })
 			s.hosts = append(s.hosts, h)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/s3"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/process/node"
@@ -22,7 +23,7 @@ func (s *Server) AddS3(domains []string, environment node.Environment) *S3Server
 	index := indexclient.Connect(s.client.MetadataNodes())
 	return &S3Server{Server: s, index: index, handler: s3.NewHandler(s3.Config{
 		Config: objects.Config{
-			Index: index, Files: content.NewStore(s.client, index),
+			Index: index, Files: content.NewStore(s.client.WithCollection(protocol.ObjectCollection), index),
 			UploadBuffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout,
 		},
 		ReadBuffers: s.readBuffers, Domains: domains, Logger: environment.Logger, Metrics: environment.Metrics,

@@ -34,6 +34,7 @@ type AdminCommand struct {
 	FinishImport finishImportCommand `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
 	AcceptLoss   acceptLossCommand   `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
+	Index        indexCommand        `cmd:"" help:"Audit the name index, or list its restore points."`
 	AccessKey    accessKeyCommand    `cmd:"" help:"Create, list and revoke the access keys of S3."`
 	Bucket       bucketCommand       `cmd:"" help:"List the buckets of S3, and make them public or private."`
 

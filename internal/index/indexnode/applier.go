@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/index/journal"
 	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -25,9 +26,11 @@ func (r *replica) runApplier(ctx context.Context) error {
 			return err
 		}
 		if len(records) > 0 {
-			if err := r.applyRecords(ctx, records); err != nil {
+			results, err := applyRecords(ctx, r.store, &r.digests, records)
+			if err != nil {
 				return err
 			}
+			r.progress.recordResults(results)
 			continue
 		}
 		select {
@@ -40,28 +43,24 @@ func (r *replica) runApplier(ctx context.Context) error {
 	return nil
 }
 
-func (r *replica) applyRecords(ctx context.Context, records []journal.Record) (err error) {
+func applyRecords(ctx context.Context, rows *pebblestore.Store, digests *digestSamples, records []journal.Record) (_ []*schema.Result, err error) {
 	commands, results := make([]*schema.Command, len(records)), make([]*schema.Result, len(records))
 	var readKeys [][]byte
 	for index, record := range records {
 		if commands[index], err = names.DecodeCommand(record.Command); err != nil {
-			return fmt.Errorf("decode index command %d: %w", record.Sequence, err)
+			return nil, fmt.Errorf("decode index command %d: %w", record.Sequence, err)
 		}
 		readKeys = names.AppendReadKeys(readKeys, commands[index])
 	}
-	err = r.store.Update(ctx, readKeys, func(store names.Store) (err error) {
+	return results, rows.Update(ctx, readKeys, func(store names.Store) (err error) {
 		for index, record := range records {
 			if results[index], err = names.Apply(store, record.Sequence, commands[index]); err != nil {
 				return fmt.Errorf("apply index command %d: %w", record.Sequence, err)
 			}
-			if err := r.digests.sampleState(store, record.Sequence); err != nil {
+			if err := digests.sampleState(store, record.Sequence); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		r.progress.recordResults(results)
-	}
-	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -15,7 +16,7 @@ import (
 const bootstrapCheckTimeout = 3 * time.Second
 
 // Bootstrap initializes config.Directory as a founding node of a new index. A node that replaces another must not use it.
-func Bootstrap(config Config) error {
+func Bootstrap(ctx context.Context, config Config) error {
 	config = config.withDefaults()
 	lock, err := config.lockDirectory()
 	if err != nil {
@@ -27,7 +28,13 @@ func Bootstrap(config Config) error {
 	} else if generation > 0 {
 		return fmt.Errorf("%w: %s", replog.ErrBootstrapped, config.Directory)
 	}
-	return replog.Bootstrap(config.newLogConfig(nil))
+	logConfig := config.newLogConfig(nil)
+	if config.RestorePoint != (archive.Point{}) {
+		if logConfig.InitialState, err = config.restoreState(ctx); err != nil {
+			return err
+		}
+	}
+	return replog.Bootstrap(logConfig)
 }
 
 // CheckBootstrap fails if a running peer knows the node of config as a member. A peer that
@@ -39,8 +46,7 @@ func CheckBootstrap(ctx context.Context, config Config) error {
 	for _, address := range config.Addresses {
 		group.Go(func() error {
 			if _, err := indexrpc.CheckBootstrap.Call(ctx, config.Peers.Client(address), config.newRequester()); rpc.CodeOf(err) == rpc.Conflict {
-				return rpc.Errorf(rpc.Conflict, `%s is a member of the running index, according to %s; `+
-					`start "smalti index" on an empty directory instead, and it recovers from its peers`, config.Addresses[config.NodeIndex], address)
+				return fmt.Errorf("%s refuses the bootstrap: %w", address, err)
 			}
 			return nil
 		})
@@ -49,8 +55,11 @@ func CheckBootstrap(ctx context.Context, config Config) error {
 }
 
 func (r *replica) checkBootstrap(_ context.Context, requester *indexrpc.Requester) (*rpc.Bytes, error) {
+	if requester.ClusterId != r.node.config.formatIndexID() {
+		return nil, rpc.Errorf(rpc.Conflict, "it runs with another --restore-point; stop every index node before a restore")
+	}
 	if r.log.History().HasMember(int(requester.NodeIndex)) {
-		return nil, rpc.Errorf(rpc.Conflict, "index node %d has already run", requester.NodeIndex)
+		return nil, rpc.Errorf(rpc.Conflict, `index node %d is a member of the running index; start "smalti index" on an empty directory instead, and it recovers from its peers`, requester.NodeIndex)
 	}
 	return new(rpc.Bytes), nil
 }

@@ -31,7 +31,7 @@ const (
 var errPeerFailed = errors.New("peer failed")
 
 func (c Config) newRequester() *indexrpc.Requester {
-	return &indexrpc.Requester{ClusterId: c.ClusterID, NodeIndex: uint32(c.NodeIndex)}
+	return &indexrpc.Requester{ClusterId: c.formatIndexID(), NodeIndex: uint32(c.NodeIndex)}
 }
 
 // retryWithPeers calls attempt with the reachable peers until its result is not errPeerFailed.

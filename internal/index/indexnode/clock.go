@@ -74,14 +74,19 @@ func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, er
 		config := &r.node.config
 		command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), time.Now())
 		command.GetReportNode().Report.Settings = config.Settings
-		if r.ownReport.isOlderThan(2 * idleReportInterval) {
+		if !r.hasMajority() {
 			r.outageEndTime.Store(new(time.Now()))
 		}
-		_, err := r.commitCommand(ctx, command)
-		return err
+		if _, err := r.commitCommand(ctx, command); err != nil {
+			return err
+		}
+		// No other role witnesses this log. Unconfirmed, it would exchange positions 33 times a second.
+		return r.log.Confirm()
 	})
 	return new(rpc.Bytes), outcome.Err
 }
+
+func (r *replica) hasMajority() bool { return !r.ownReport.isOlderThan(2 * idleReportInterval) }
 
 // refreshLogTime keeps the modification time of a write close to the real time.
 func (r *replica) refreshLogTime() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -24,6 +25,11 @@ type Config struct {
 	Limits    Limits
 	// FS is nil for the operating system's.
 	FS vfs.FS
+	// Archive may be nil without a RestorePoint.
+	Archive archive.Storage
+	// RestorePoint, unless zero, is the state that Bootstrap starts from. It is part of the identity of
+	// the index, so nodes and directories from before the restore are refused.
+	RestorePoint archive.Point
 
 	// Bootstrap does not use the remaining fields. Logger may be nil.
 	Authorize func(*http.Request) (rpc.Grant, error)
@@ -32,8 +38,16 @@ type Config struct {
 	SecretKey SecretKey
 	// Settings, unless nil, take effect once a majority of the nodes has the same.
 	Settings *schema.Settings
-	// DeleteFile commits the tombstone of a file. If it is nil, the garbage stays queued.
-	DeleteFile func(context.Context, fileid.ID) error
+	// Files may be nil, in which case the garbage stays queued.
+	Files Files
+}
+
+// Files are the cluster's files that rows own.
+type Files interface {
+	// VisitFiles calls visit with each live file, or fails.
+	VisitFiles(ctx context.Context, visit func(fileid.ID)) error
+	// DeleteFile commits the tombstone of a file, which may be unsaved.
+	DeleteFile(context.Context, fileid.ID) error
 }
 
 // Limits tunes a node. No value affects safety, and a zero field selects its default.
@@ -52,6 +66,8 @@ type Limits struct {
 	// catching up, in bytes per second.
 	PageBytes    int
 	TransferRate int64
+	// ArchiveJournalBytes is the least size of the archived journal between two checkpoints.
+	ArchiveJournalBytes int64
 }
 
 func (c Config) withDefaults() Config {
@@ -61,6 +77,7 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Limits.SegmentBytes = cmp.Or(c.Limits.SegmentBytes, 64<<20)
 	c.Limits.RequestBytes = cmp.Or(c.Limits.RequestBytes, 64<<20)
+	c.Limits.ArchiveJournalBytes = cmp.Or(c.Limits.ArchiveJournalBytes, 64<<20)
 	c.Limits.PageBytes = cmp.Or(c.Limits.PageBytes, 1<<20)
 	c.Limits.TransferRate = cmp.Or(c.Limits.TransferRate, 200<<20)
 	return c
@@ -70,11 +87,18 @@ func (l Limits) computeRetentionBytes(storeBytes int64) int64 {
 	return cmp.Or(l.JournalBytes, min(max(storeBytes, 1<<30), 64<<30))
 }
 
+func (c Config) formatIndexID() string {
+	if c.RestorePoint == (archive.Point{}) {
+		return c.ClusterID
+	}
+	return c.ClusterID + "/restore-point-" + c.RestorePoint.String()
+}
+
 func (c Config) newLogConfig(server *rpc.Server) replog.Config {
 	return replog.Config{
 		// The suffix makes the log refuse the directories and messages of the same cluster's metadata log.
-		ClusterID:    c.ClusterID + "/index",
-		Directory:    filepath.Join(c.Directory, "log"),
+		ClusterID:    c.formatIndexID() + "/index",
+		Directory:    filepath.Join(c.Directory, logDirectoryName),
 		Addresses:    c.Addresses,
 		NodeIndex:    c.NodeIndex,
 		Limits:       c.Limits.Log,

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	logDirectoryName = "log"
 	statePrefix      = "state-"
 	incompleteSuffix = ".incomplete"
 )

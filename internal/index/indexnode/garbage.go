@@ -80,7 +80,7 @@ func (r *replica) deleteFiles(ctx context.Context, state *schema.State, entries 
 			}
 			ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 			defer cancel()
-			if err := config.DeleteFile(ctx, id); err != nil {
+			if err := config.Files.DeleteFile(ctx, id); err != nil {
 				failedVolumes.Store(id.Volume, nil)
 				return err
 			}

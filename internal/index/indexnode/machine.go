@@ -56,6 +56,13 @@ func (m *machine) Err() error                     { return m.err }
 func (m *machine) CaptureChanges() replog.Changes { return &snapshot{m, m.sequence} }
 func (m *machine) NewRestorer() replog.Restorer   { return &snapshot{machine: m} }
 
+// counter is the log's whole state.
+type counter uint64
+
+func (c counter) WriteTo(writer replog.RecordWriter) error {
+	return writer.Put(counterKey, binary.BigEndian.AppendUint64(nil, uint64(c)))
+}
+
 // snapshot is the counter on its way to or from a snapshot of the log.
 type snapshot struct {
 	machine  *machine
@@ -66,7 +73,7 @@ func (s *snapshot) WriteTo(writer replog.RecordWriter) error {
 	if err := s.machine.replica.syncJournal(); err != nil {
 		return err
 	}
-	return writer.Put(counterKey, binary.BigEndian.AppendUint64(nil, s.sequence))
+	return counter(s.sequence).WriteTo(writer)
 }
 
 func (s *snapshot) Put(key uint64, value []byte) error {

@@ -47,21 +47,29 @@ func (s workShare) includes(number uint64) bool {
 	return s.rank >= 0 && number%uint64(s.nodeCount) == uint64(s.rank)
 }
 
-// repeatMaintenance calls step in each maintenance interval. An error of step stops the replica.
-func (r *replica) repeatMaintenance(ctx context.Context, step func(context.Context, *schema.State) error) error {
+// repeatStep calls step in each maintenance interval. An error of step stops the replica.
+func (r *replica) repeatStep(ctx context.Context, step func(context.Context, *schema.State) error) error {
 	for interval := time.Second; async.SleepUntilTick(ctx, interval); {
 		state, err := r.readState()
 		if err != nil {
 			return err
 		}
-		if interval = getMaintenanceInterval(state); r.ownReport.isOlderThan(2 * idleReportInterval) {
-			continue
-		}
+		interval = getMaintenanceInterval(state)
 		if err := step(ctx, state); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// repeatMaintenance is repeatStep for a step that needs a majority.
+func (r *replica) repeatMaintenance(ctx context.Context, step func(context.Context, *schema.State) error) error {
+	return r.repeatStep(ctx, func(ctx context.Context, state *schema.State) error {
+		if !r.hasMajority() {
+			return nil
+		}
+		return step(ctx, state)
+	})
 }
 
 // collectExpired proposes the collection of expired leases and uploads.

@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -61,7 +62,10 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	if generation == 0 {
 		return n.config.createState(1, func(*pebblestore.Store) error { return nil })
 	}
-	if err = n.runReplica(ctx, generation); !needsCheckpoint(err) {
+	if err = n.runReplica(ctx, generation); errors.Is(err, replog.ErrRolledBack) {
+		n.config.Logger.Warn("discarding the state in memory", "reason", err)
+		return nil
+	} else if !needsCheckpoint(err) {
 		return err
 	}
 	if len(n.config.Addresses) == 1 {

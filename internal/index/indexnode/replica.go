@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,9 @@ type replica struct {
 	// outageEndTime is when this node last tried to report after a gap. It is set before the first report.
 	outageEndTime atomic.Pointer[time.Time]
 	// garbageLagMs is how long the first file of the garbage queue has been due.
-	garbageLagMs atomic.Int64
+	garbageLagMs  atomic.Int64
+	archiveStatus archiveStatus
+	auditMutex    sync.Mutex
 }
 
 func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
@@ -74,7 +77,10 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		group.Go(func() error { return r.reportPeriodically(ctx) })
 		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })
 		group.Go(func() error { return r.applyLifecycleRules(ctx) })
-		if n.config.DeleteFile != nil {
+		if n.config.Archive != nil {
+			group.Go(func() error { return r.runArchiver(ctx) })
+		}
+		if n.config.Files != nil {
 			group.Go(func() error { return r.repeatMaintenance(ctx, r.collectGarbage) })
 		}
 		group.Go(func() error { return r.compareDigests(ctx) })

@@ -38,6 +38,7 @@ func (n *Node) newServer() *rpc.Server {
 		responder.Go(func() { responder.Reply(submit(responder.Context(), command)) })
 	})
 	indexrpc.ReportClock.Handle(server, bindReplica(n, (*replica).reportClock))
+	indexrpc.Audit.Handle(server, bindReplica(n, (*replica).auditFiles))
 	indexrpc.CheckBootstrap.Handle(server, bindReplica(n, (*replica).checkBootstrap))
 	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))
 	indexrpc.ReadJournal.Handle(server, bindReplica(n, (*replica).readJournal))

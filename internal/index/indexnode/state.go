@@ -80,7 +80,7 @@ func (c Config) openState(generation int) (opened state, err error) {
 }
 
 func (c Config) formatIdentity() string {
-	return fmt.Sprintf("format %d of cluster %s", formatVersion, c.ClusterID)
+	return fmt.Sprintf("format %d of cluster %s", formatVersion, c.formatIndexID())
 }
 
 func (c Config) checkIdentity(encoded []byte) error {

@@ -16,7 +16,7 @@ import (
 // GetStatus describes the node. It does no I/O.
 func (n *Node) GetStatus() *indexrpc.NodeStatus {
 	status := &indexrpc.NodeStatus{
-		ClusterId:             n.config.ClusterID,
+		ClusterId:             n.config.formatIndexID(),
 		NodeIndex:             uint32(n.config.NodeIndex),
 		FetchedCommandCount:   n.fetchedCommandCount.Load(),
 		CopiedCheckpointCount: n.copiedCheckpointCount.Load(),
@@ -37,7 +37,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		status.Phase = indexrpc.NodeStatus_JOINING
 	case logStatus.Downloading || r.progress.isLagging(time.Now()):
 		status.Phase = indexrpc.NodeStatus_LAGGING
-	case r.ownReport.isOlderThan(2 * idleReportInterval):
+	case !r.hasMajority():
 		status.Phase = indexrpc.NodeStatus_ISOLATED
 	default:
 		status.Phase = indexrpc.NodeStatus_SERVING
@@ -45,6 +45,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 	status.IsIntact, status.Problem, status.DigestSamples = logStatus.Intact, logStatus.Problem, r.digests.listSamples()
 	_, status.AppliedSequence = r.progress.getSequences()
 	status.FirstJournalSequence, _ = r.journal.GetRange()
+	status.ArchiveProblem, status.ArchiveLagMs = r.archiveStatus.describeFailure()
 	status.GarbageLagMs = r.garbageLagMs.Load()
 	return status
 }
@@ -107,7 +108,7 @@ func (n *Node) listPeers(ctx context.Context) []peer {
 		calls.Go(func() {
 			client := n.config.Peers.BulkClient(address)
 			status, err := indexrpc.GetStatus.Call(ctx, client, &indexrpc.StatusRequest{})
-			if err == nil && status.ClusterId == n.config.ClusterID && status.IsIntact {
+			if err == nil && status.ClusterId == n.config.formatIndexID() && status.IsIntact {
 				peers[index] = peer{client, status}
 			}
 		})

@@ -30,7 +30,7 @@ type transfer struct {
 // lockTransfer returns the requester's transfer, with its mutex locked. It refuses a concurrent
 // request, so that retries do not accumulate behind a slow disk.
 func (r *replica) lockTransfer(requester *indexrpc.Requester) (*transfer, error) {
-	if expectedID := r.node.config.ClusterID; requester.GetClusterId() != expectedID || int64(requester.GetNodeIndex()) >= int64(len(r.transfers)) {
+	if expectedID := r.node.config.formatIndexID(); requester.GetClusterId() != expectedID || int64(requester.GetNodeIndex()) >= int64(len(r.transfers)) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "requester is node %d of cluster %q, expected one of the %d nodes of %q",
 			requester.GetNodeIndex(), requester.GetClusterId(), len(r.transfers), expectedID)
 	}

@@ -19,6 +19,9 @@ var (
 	GetStatus = rpc.Declare[StatusRequest, NodeStatus](302, "IndexGetStatus", rpc.RoleAdmin)
 )
 
+// Audit reads all rows, and compares them with the live files. It must not be hedged.
+var Audit = rpc.Declare[AuditRequest, AuditResponse](304, "IndexAudit", rpc.RoleAdmin)
+
 // ListNodes is served by the metadata nodes.
 var ListNodes = rpc.Declare[StatusRequest, NodeList](303, "IndexListNodes", rpc.RoleClient)
 

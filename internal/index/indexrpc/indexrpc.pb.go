@@ -684,6 +684,139 @@ func (x *NodeList) GetAddresses() []string {
 	return nil
 }
 
+type AuditRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the orphans are deleted, provided that there are exactly this many.
+	DeletedOrphanCount uint64 `protobuf:"varint,1,opt,name=deleted_orphan_count,json=deletedOrphanCount,proto3" json:"deleted_orphan_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AuditRequest) GetDeletedOrphanCount() uint64 {
+	if x != nil {
+		return x.DeletedOrphanCount
+	}
+	return 0
+}
+
+type AuditResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RowCount       uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	OwnedFileCount uint64                 `protobuf:"varint,2,opt,name=owned_file_count,json=ownedFileCount,proto3" json:"owned_file_count,omitempty"`
+	// Live files of the index's collections that no row owns.
+	OrphanCount uint64 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
+	// Files of objects and parts that are not live.
+	LostFileCount uint64 `protobuf:"varint,4,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"`
+	// The first owners of those, as BUCKET/NAME.
+	DamagedObjects []string `protobuf:"bytes,5,rep,name=damaged_objects,json=damagedObjects,proto3" json:"damaged_objects,omitempty"`
+	// The owned files that wait for their deletion.
+	GarbageFileCount uint64 `protobuf:"varint,6,opt,name=garbage_file_count,json=garbageFileCount,proto3" json:"garbage_file_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AuditResponse) Reset() {
+	*x = AuditResponse{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditResponse) ProtoMessage() {}
+
+func (x *AuditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
+func (*AuditResponse) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AuditResponse) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetOwnedFileCount() uint64 {
+	if x != nil {
+		return x.OwnedFileCount
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetOrphanCount() uint64 {
+	if x != nil {
+		return x.OrphanCount
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetLostFileCount() uint64 {
+	if x != nil {
+		return x.LostFileCount
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetDamagedObjects() []string {
+	if x != nil {
+		return x.DamagedObjects
+	}
+	return nil
+}
+
+func (x *AuditResponse) GetGarbageFileCount() uint64 {
+	if x != nil {
+		return x.GarbageFileCount
+	}
+	return 0
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
@@ -742,7 +875,16 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
 	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\"(\n" +
 	"\bNodeList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddressesB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
+	"\fAuditRequest\x120\n" +
+	"\x14deleted_orphan_count\x18\x01 \x01(\x04R\x12deletedOrphanCount\"\xf8\x01\n" +
+	"\rAuditResponse\x12\x1b\n" +
+	"\trow_count\x18\x01 \x01(\x04R\browCount\x12(\n" +
+	"\x10owned_file_count\x18\x02 \x01(\x04R\x0eownedFileCount\x12!\n" +
+	"\forphan_count\x18\x03 \x01(\x04R\vorphanCount\x12&\n" +
+	"\x0flost_file_count\x18\x04 \x01(\x04R\rlostFileCount\x12'\n" +
+	"\x0fdamaged_objects\x18\x05 \x03(\tR\x0edamagedObjects\x12,\n" +
+	"\x12garbage_file_count\x18\x06 \x01(\x04R\x10garbageFileCountB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once
@@ -757,7 +899,7 @@ func file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexrpc_indexrpc_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(NodeStatus_Phase)(0),          // 0: smalti.indexrpc.NodeStatus.Phase
 	(*StatusRequest)(nil),          // 1: smalti.indexrpc.StatusRequest
@@ -769,6 +911,8 @@ var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(*ReadCheckpointRequest)(nil),  // 7: smalti.indexrpc.ReadCheckpointRequest
 	(*ReadCheckpointResponse)(nil), // 8: smalti.indexrpc.ReadCheckpointResponse
 	(*NodeList)(nil),               // 9: smalti.indexrpc.NodeList
+	(*AuditRequest)(nil),           // 10: smalti.indexrpc.AuditRequest
+	(*AuditResponse)(nil),          // 11: smalti.indexrpc.AuditResponse
 }
 var file_internal_index_indexrpc_indexrpc_proto_depIdxs = []int32{
 	0, // 0: smalti.indexrpc.NodeStatus.phase:type_name -> smalti.indexrpc.NodeStatus.Phase
@@ -793,7 +937,7 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexrpc_indexrpc_proto_rawDesc), len(file_internal_index_indexrpc_indexrpc_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

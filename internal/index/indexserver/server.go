@@ -8,7 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
-	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
@@ -32,14 +32,10 @@ func New(config indexnode.Config, metadataAddresses []string, environment node.E
 	}
 	s := &Server{files: files}
 	config.Authorize, config.Peers, config.Logger = environment.AuthorizeConnection, environment.Peers, environment.Logger
-	config.DeleteFile = s.deleteFile
+	config.Files, config.Archive = clusterfiles.Content{Cluster: files}, clusterfiles.NewArchiveStorage(files)
 	s.node = indexnode.New(config)
 	registerMetrics(environment.Metrics, s.node)
 	return s, nil
-}
-
-func (s *Server) deleteFile(ctx context.Context, id fileid.ID) error {
-	return s.files.Delete(ctx, id.String())
 }
 
 // Run implements node.Service.

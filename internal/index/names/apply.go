@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -89,6 +90,8 @@ func (t *transaction) applyCommand(command *schema.Command) *schema.Result {
 	case *schema.Command_RecordRestore:
 		t.state.LastAbandonedId, t.state.Holds = t.state.LastId, nil
 		t.state.LastId += restoreIDGap
+		t.state.ParentHistoryId, t.state.HistoryId = cmp.Or(t.state.HistoryId, t.state.ParentHistoryId), 0
+		t.state.Nodes = nil // Only new reports may decide the next history id.
 	default:
 		t.recordError(fmt.Errorf("index command has the unknown kind %T", kind))
 	}

@@ -4,36 +4,46 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/big"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
 // AuditReport describes a consistent state.
 type AuditReport struct {
-	Sequence uint64
-	RowCount uint64
+	Sequence         uint64
+	RowCount         uint64
+	GarbageFileCount uint64
 	// RowDigest is a hash of all rows. It is equal on all nodes at one Sequence.
 	RowDigest uint64
 	// OwnedFiles has the keys of the files that the index owns, by volume. A live file of the index's
 	// collections that is not among them has leaked.
-	OwnedFiles map[uint32]bitmap.Bitmap
+	OwnedFiles FileSet
 	// RequiredFiles is the subset that objects and parts own. One that is not live is lost.
-	RequiredFiles map[uint32]bitmap.Bitmap
+	RequiredFiles FileSet
+	// LostFileCount counts the required files that are missing. DamagedObjects names their first owners.
+	LostFileCount  uint64
+	DamagedObjects []string
 }
 
 // Audit reads every row. It returns an error for the first file that has two owners, and for the first
 // row that contradicts another one. It needs two bits of memory for each key of the volumes in use.
 func Audit(reader Reader) (AuditReport, error) {
-	a := &auditor{snapshot: newSnapshot(reader), buckets: map[uint64]*schema.Bucket{}, claimCounts: map[uint64]uint64{}}
-	a.report = AuditReport{Sequence: a.state.Sequence, OwnedFiles: map[uint32]bitmap.Bitmap{}, RequiredFiles: map[uint32]bitmap.Bitmap{}}
+	return AuditWithMissingFiles(reader, nil, func() error { return nil })
+}
+
+// AuditWithMissingFiles is Audit, and also finds the owners of missingFiles. An error of checkCanceled ends it.
+func AuditWithMissingFiles(reader Reader, missingFiles FileSet, checkCanceled func() error) (AuditReport, error) {
+	a := &auditor{missingFiles: missingFiles, snapshot: newSnapshot(reader), buckets: map[uint64]*schema.Bucket{}, claimCounts: map[uint64]uint64{}}
+	a.report = AuditReport{Sequence: a.state.Sequence, OwnedFiles: FileSet{}, RequiredFiles: FileSet{}}
 	for row := range a.scanRange([]byte{1}, []byte{0xff}) {
 		a.report.RowCount++
 		a.report.RowDigest = xxh3.HashSeed(row.value, xxh3.HashSeed(row.key, a.report.RowDigest))
 		a.row = row
 		a.checkRow()
+		a.recordError(checkCanceled())
 	}
 	for id, remainder := range a.buckets {
 		if remainder.ObjectCount != 0 || remainder.ByteCount != 0 {
@@ -50,8 +60,9 @@ func Audit(reader Reader) (AuditReport, error) {
 // auditor relies on the order of the tables: buckets precede objects, and claims precede leases.
 type auditor struct {
 	*snapshot
-	report AuditReport
-	row    *scannedRow
+	report       AuditReport
+	row          *scannedRow
+	missingFiles FileSet
 	// buckets has the counts that the objects so far have not accounted for.
 	buckets     map[uint64]*schema.Bucket
 	claimCounts map[uint64]uint64
@@ -102,6 +113,7 @@ func (a *auditor) checkNumberedRow(number uint64, suffix []byte) {
 		a.claimCounts[number]++
 		a.addFile(suffix, a.report.OwnedFiles)
 	case garbageTable:
+		a.report.GarbageFileCount++
 		a.addFile(suffix, a.report.OwnedFiles)
 	case leaseTable:
 		lease := &schema.Lease{}
@@ -125,26 +137,35 @@ func (a *auditor) checkNumberedRow(number uint64, suffix []byte) {
 }
 
 // addFile inserts the file into each of the sets. It ignores an empty fileID.
-func (a *auditor) addFile(fileID []byte, sets ...map[uint32]bitmap.Bitmap) {
+func (a *auditor) addFile(fileID []byte, sets ...FileSet) {
 	if len(fileID) == 0 {
 		return
 	}
 	id, err := schema.DecodeFileID(fileID)
 	if err != nil {
 		a.recordCorruption(a.row.key, "has an invalid file id: %v", err)
-	} else if a.report.OwnedFiles[id.Volume].Contains(id.Key()) {
+	} else if a.report.OwnedFiles.HasFile(id) {
 		a.recordCorruption(a.row.key, "is the second owner of key %d of volume %d", id.Key(), id.Volume)
 	}
 	for _, set := range sets {
-		keys := set[id.Volume]
-		keys.Add(id.Key())
-		set[id.Volume] = keys
+		set.AddFile(id)
 	}
 }
 
 func (a *auditor) checkContent(fileID []byte, size uint64) {
 	a.require((size == 0) == (len(fileID) == 0), "has only one of a size and a file id")
 	a.addFile(fileID, a.report.OwnedFiles, a.report.RequiredFiles)
+}
+
+// checkLoss records the owner of fileID if that is missing. A resumable upload has no bucket.
+func (a *auditor) checkLoss(fileID []byte, bucketID uint64, name string) {
+	if id, err := schema.DecodeFileID(fileID); err != nil || !a.missingFiles.HasFile(id) {
+		return
+	}
+	a.report.LostFileCount++
+	if bucket := a.buckets[bucketID]; bucket != nil && len(a.report.DamagedObjects) < schema.MaxItemCount {
+		a.report.DamagedObjects = slices.Compact(append(a.report.DamagedObjects, bucket.Name+"/"+name))
+	}
 }
 
 func (a *auditor) checkObject(bucketID uint64, name string) {
@@ -158,6 +179,7 @@ func (a *auditor) checkObject(bucketID uint64, name string) {
 	bucket.ByteCount -= object.Size
 	if len(object.UploadId) == 0 {
 		a.checkContent(object.FileId, object.Size)
+		a.checkLoss(object.FileId, bucketID, name)
 		return
 	}
 	upload := a.readUpload(object.UploadId)
@@ -169,9 +191,13 @@ func (a *auditor) checkObject(bucketID uint64, name string) {
 func (a *auditor) checkPart(uploadID []byte, number uint32) {
 	part := &schema.Part{}
 	a.decodeValue(part)
-	partBitmap := new(big.Int).SetBytes(a.readUpload(uploadID).GetPartBitmap())
+	upload := a.readUpload(uploadID)
+	partBitmap := new(big.Int).SetBytes(upload.GetPartBitmap())
 	a.require(part.Number == number && number <= schema.MaxResumablePartCount && partBitmap.Bit(int(number)) == 1, "belongs to no upload")
 	a.checkContent(part.Content.GetFileId(), part.Content.GetSize())
+	if upload != nil && a.isUploadVisible(upload) && upload.Phase != schema.Upload_UNLINKED {
+		a.checkLoss(part.Content.GetFileId(), upload.Multipart.GetBucketId(), upload.Multipart.GetName())
+	}
 }
 
 func (a *auditor) checkUpload(id []byte) {

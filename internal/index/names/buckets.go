@@ -43,6 +43,9 @@ func (t *transaction) createBucket(operation *schema.CreateBucket, result *schem
 		result.Id = nameRow.BucketId
 		return schema.Status_ALREADY_EXISTS
 	}
+	if t.state.HistoryId == 0 && t.state.ParentHistoryId == 0 {
+		t.state.HistoryId = t.state.TimeMs
+	}
 	id := t.issueID()
 	t.writeRow(nameKey, &schema.BucketName{BucketId: id})
 	t.writeRow(makeBucketKey(id), &schema.Bucket{Id: id, Name: operation.Name, Region: operation.Region, Version: id, CreateTimeMs: t.state.TimeMs})

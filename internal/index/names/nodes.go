@@ -35,7 +35,11 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 	}
 	// A report may lower its node's clock. Otherwise the past jumps of several nodes would add up to a majority.
 	state.Nodes[command.NodeIndex] = command.Report
-	state.TimeMs = max(state.TimeMs, getMajorityTime(state.Nodes))
+	if timeMs := getMajorityTime(state.Nodes); timeMs > state.TimeMs {
+		if state.TimeMs = timeMs; state.HistoryId == 0 && state.ParentHistoryId != 0 {
+			state.HistoryId = timeMs
+		}
+	}
 	state.Holds = slices.DeleteFunc(state.Holds, func(hold *schema.Hold) bool { return hold.ExpireTimeMs <= state.TimeMs })
 	if settings := command.Report.Settings; settings != nil && hasMajority(state.Nodes, settings) {
 		state.Settings = newState().Settings

@@ -38,6 +38,16 @@ func (s *Store) NewCheckpoint() (*Checkpoint, error) {
 	return &Checkpoint{s, s.db.NewSnapshot()}, nil
 }
 
+// Get implements names.Getter.
+func (c *Checkpoint) Get(key []byte) (value []byte, isFound bool, err error) {
+	iterator, err := c.snapshot.NewIter(nil)
+	if err != nil {
+		return nil, false, err
+	}
+	value, isFound, err = view{iterator}.Get(key)
+	return value, isFound, cmp.Or(err, iterator.Close())
+}
+
 // ReadPage encodes the rows from startKey on, until the page has pageBytes. nextKey is nil after the last row.
 func (c *Checkpoint) ReadPage(startKey []byte, pageBytes int) (page, nextKey []byte, err error) {
 	iterator, err := c.snapshot.NewIter(nil)

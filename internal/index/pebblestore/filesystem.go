@@ -30,6 +30,9 @@ func (f fileSystem) openFile(name string, flags int) (pebblevfs.File, error) {
 
 func (f fileSystem) Create(name string, _ pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
 	if err := f.store.Err(); err != nil {
+		if filepath.Ext(name) == ".sst" { // Until the store is closed, Pebble repeats a failed flush without a delay.
+			time.Sleep(compactionPollInterval)
+		}
 		return nil, err
 	}
 	created, err := f.openFile(name, os.O_CREATE|os.O_TRUNC)
@@ -82,6 +85,9 @@ func (f fileSystem) Link(oldName, newName string) error {
 }
 
 func (f fileSystem) Stat(name string) (pebblevfs.FileInfo, error) {
+	if filepath.Base(name) == name { // Pebble omits the directory of an obsolete file.
+		name = filepath.Join(f.store.config.Directory, name)
+	}
 	opened, err := f.openFile(name, 0)
 	if err != nil {
 		if _, listErr := f.fs.ReadDir(name); listErr == nil {

@@ -81,7 +81,7 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 	s := &Store{config: config}
 	s.failure, s.setFailure = context.WithCancelCause(context.Background())
 	s.options = &pebble.Options{
-		FS:                          fileSystem{config.FS, s},
+		FS:                          &fileSystem{config.FS, s}, // Pebble compares file systems.
 		Logger:                      logger{s},
 		ErrorIfExists:               isNew,
 		ErrorIfNotExists:            !isNew,
@@ -101,7 +101,7 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	s.options.EnsureDefaults()
 	if !isNew {
-		err = s.syncManifests()
+		err = s.prepareFiles()
 	}
 	if err == nil {
 		s.db, err = pebble.Open(config.Directory, s.options)
@@ -112,13 +112,19 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 	return s, nil
 }
 
-// syncManifests makes durable the last flush of a process that crashed, since ReadFlushed will report it.
-func (s *Store) syncManifests() error {
+// prepareFiles makes durable the last flush of a process that crashed, since ReadFlushed will report it. It also
+// removes the empty write-ahead logs. Pebble's Open would flush them, and repeats a failing flush forever.
+func (s *Store) prepareFiles() error {
 	names, err := s.config.FS.ReadDir(s.config.Directory)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if filepath.Ext(name) == ".log" {
+			if err := s.config.FS.Remove(filepath.Join(s.config.Directory, name)); err != nil {
+				return err
+			}
+		}
 		if !strings.HasPrefix(name, "MANIFEST-") {
 			continue
 		}
@@ -150,6 +156,19 @@ func (s *Store) Err() error { return context.Cause(s.failure) }
 
 // MeasureDiskBytes returns the size of the store's files.
 func (s *Store) MeasureDiskBytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+
+// Flush makes the committed transactions durable.
+func (s *Store) Flush() error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.Failed():
+	}
+	return s.Err()
+}
 
 // addReader delays Close until s.readers.Done.
 func (s *Store) addReader() error {

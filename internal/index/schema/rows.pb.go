@@ -285,6 +285,11 @@ type State struct {
 	LastAbandonedId uint64    `protobuf:"varint,7,opt,name=last_abandoned_id,json=lastAbandonedId,proto3" json:"last_abandoned_id,omitempty"`
 	Settings        *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	Holds           []*Hold   `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Distinguishes the sequences of this index from those before a restore, in the archive. It is the log
+	// time of the first bucket, or the first one after the restore, and 0 before that.
+	HistoryId int64 `protobuf:"varint,10,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The history that was restored, or 0.
+	ParentHistoryId int64 `protobuf:"varint,11,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -380,6 +385,20 @@ func (x *State) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *State) GetHistoryId() int64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *State) GetParentHistoryId() int64 {
+	if x != nil {
+		return x.ParentHistoryId
+	}
+	return 0
 }
 
 type NodeReport struct {
@@ -2168,7 +2187,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xd0\x02\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\"\x9b\x03\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2178,7 +2197,11 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\alast_id\x18\x06 \x01(\x04R\x06lastId\x12*\n" +
 	"\x11last_abandoned_id\x18\a \x01(\x04R\x0flastAbandonedId\x122\n" +
 	"\bsettings\x18\b \x01(\v2\x16.smalti.index.SettingsR\bsettings\x12(\n" +
-	"\x05holds\x18\t \x03(\v2\x12.smalti.index.HoldR\x05holds\"\x8b\x01\n" +
+	"\x05holds\x18\t \x03(\v2\x12.smalti.index.HoldR\x05holds\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\n" +
+	" \x01(\x03R\thistoryId\x12*\n" +
+	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +

@@ -1,12 +1,25 @@
 package node
 
-import "github.com/mosaic-lens/smalti/internal/net/rpc"
+import (
+	"crypto/tls"
 
-// NewPeerPool returns a pool that dials with the credentials of the node, for a command that runs in its place.
-func (c *Config) NewPeerPool() (*rpc.Pool, error) {
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// LoadClientTLS returns what the node dials with, for a command that runs in its place. It is nil without credentials.
+func (c *Config) LoadClientTLS() (*tls.Config, error) {
 	var loaded credentials
 	if err := loaded.load(c); err != nil {
 		return nil, err
 	}
-	return rpc.NewPool(rpc.Dialer{ClusterID: c.ClusterID, TLS: loaded.newClientTLS()}), nil
+	return loaded.newClientTLS(), nil
+}
+
+// NewPeerPool returns a pool that dials with LoadClientTLS.
+func (c *Config) NewPeerPool() (*rpc.Pool, error) {
+	tlsConfig, err := c.LoadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewPool(rpc.Dialer{ClusterID: c.ClusterID, TLS: tlsConfig}), nil
 }

@@ -1,0 +1,112 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/mosaic-lens/smalti/internal/index/journal"
+)
+
+// SaveSegment saves the encoded commands from firstSequence up to last.
+func SaveSegment(ctx context.Context, storage Storage, firstSequence uint64, last Point, records []byte) error {
+	return storage.SaveFile(ctx, fmt.Sprintf(segmentNameFormat, last.HistoryID, firstSequence, last.Sequence), records)
+}
+
+// CheckpointWriter saves the pages of one checkpoint, in order.
+type CheckpointWriter struct {
+	storage   Storage
+	point     Point
+	id        uint64
+	pageIndex int
+}
+
+// NewCheckpointWriter returns a writer for the state at point.
+func NewCheckpointWriter(storage Storage, point Point) *CheckpointWriter {
+	return &CheckpointWriter{storage: storage, point: point, id: rand.Uint64()}
+}
+
+// SavePage may be repeated with the same page after an error.
+func (w *CheckpointWriter) SavePage(ctx context.Context, page []byte, isLast bool) error {
+	pageCount := 0
+	if isLast {
+		pageCount = w.pageIndex + 1
+	}
+	err := w.storage.SaveFile(ctx, fmt.Sprintf(pageNameFormat, w.point.HistoryID, w.point.Sequence, w.id, w.pageIndex, pageCount), page)
+	if err == nil {
+		w.pageIndex++
+	}
+	return err
+}
+
+// Reader reads the checkpoint and the commands that lead to one point.
+type Reader struct {
+	storage  Storage
+	sequence uint64
+	base     *checkpoint
+	segments []segment
+}
+
+// NewReader fails unless the archive has all files for point.
+func NewReader(ctx context.Context, storage Storage, point Point) (*Reader, error) {
+	catalog, err := LoadCatalog(ctx, storage)
+	if err != nil {
+		return nil, err
+	}
+	history := catalog.GetHistory(point.HistoryID)
+	if base := history.findCheckpoint(point.Sequence); base != nil {
+		segments := history.listSegmentsAfter(base.sequence)
+		if base.sequence == point.Sequence || len(segments) > 0 && segments[len(segments)-1].lastSequence >= point.Sequence {
+			return &Reader{storage: storage, sequence: point.Sequence, base: base, segments: segments}, nil
+		}
+	}
+	return nil, fmt.Errorf(`the archive has no restore point %s; see "smalti admin index restore-points"`, point)
+}
+
+// ReadPages sends the pages of the checkpoint, and closes pages.
+func (r *Reader) ReadPages(ctx context.Context, pages chan<- []byte) error {
+	defer close(pages)
+	for index := range r.base.pageCount {
+		page, err := r.readFile(ctx, r.base.pages[index])
+		if err != nil {
+			return err
+		}
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// ReadCommands calls apply with the commands after the checkpoint, in order.
+func (r *Reader) ReadCommands(ctx context.Context, apply func([]journal.Record) error) error {
+	sequence := r.base.sequence
+	for _, s := range r.segments {
+		if sequence >= r.sequence {
+			break
+		}
+		encoded, err := r.readFile(ctx, s.File)
+		if err != nil {
+			return err
+		}
+		records, _ := journal.DecodeRecords(encoded, s.firstSequence)
+		if expectedCount := s.lastSequence - s.firstSequence + 1; uint64(len(records)) != expectedCount {
+			return fmt.Errorf("archive file %s has %d valid commands, expected %d", s.Name, len(records), expectedCount)
+		}
+		if err := apply(records[sequence+1-s.firstSequence : min(s.lastSequence, r.sequence)+1-s.firstSequence]); err != nil {
+			return err
+		}
+		sequence = s.lastSequence
+	}
+	return nil
+}
+
+func (r *Reader) readFile(ctx context.Context, file File) ([]byte, error) {
+	content, err := r.storage.ReadFile(ctx, file.ID)
+	if err != nil {
+		return nil, fmt.Errorf("read archive file %s: %w", file.Name, err)
+	}
+	return content, nil
+}

@@ -1,0 +1,53 @@
+package indexnode
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/index/journal"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+)
+
+// restoreState creates the first generation from the archive, and returns the log's initial state. The
+// result depends only on c.RestorePoint, so it is the same on every node.
+func (c Config) restoreState(ctx context.Context) (replog.Changes, error) {
+	if entries, err := c.FS.ReadDir(c.Directory); err != nil {
+		return nil, err
+	} else if slices.Contains(entries, logDirectoryName) {
+		return nil, fmt.Errorf("%w: %s", replog.ErrBootstrapped, c.Directory)
+	}
+	reader, err := archive.NewReader(ctx, c.Archive, c.RestorePoint)
+	if err != nil {
+		return nil, err
+	}
+	last := journal.Record{Sequence: c.RestorePoint.Sequence + 1}
+	if last.Command, err = schema.NewCommand(&schema.Command_RecordRestore{RecordRestore: &schema.RecordRestore{}}).MarshalVT(); err != nil {
+		return nil, err
+	}
+	return counter(last.Sequence), c.createState(1, func(store *pebblestore.Store) error {
+		pages := make(chan []byte, maxQueuedPages)
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.Go(func() error { return reader.ReadPages(groupCtx, pages) })
+		group.Go(func() error { return store.LoadPages(pages) })
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		apply := func(records []journal.Record) error {
+			_, err := applyRecords(ctx, store, new(digestSamples), records)
+			return err
+		}
+		if err := reader.ReadCommands(ctx, apply); err != nil {
+			return err
+		}
+		if err := apply([]journal.Record{last}); err != nil {
+			return err
+		}
+		return store.Flush()
+	})
+}
