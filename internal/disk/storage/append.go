@@ -78,6 +78,7 @@ func (d *Disk) addQueuedBytes(delta int64) {
 // StartDelete gives keys a tombstone, soon and without blocking. It works on a
 // full disk and for keys that hold nothing. Tombstones cost no sync of their
 // own: they become durable with the next append or checkpoint.
+// After ReleaseTombstones, only GetStats may show them for up to maxTombstoneDeferral.
 func (r *ReplicaStore) StartDelete(keys []uint32) {
 	if len(keys) > 0 {
 		r.committer.submitTombstones(keys)

@@ -62,6 +62,8 @@ type batch struct {
 	replica    *ReplicaStore
 	tombstones []uint32
 	requests   []*request
+	// writesTombstones is set once tombstones includes the deferred ones.
+	writesTombstones bool
 
 	changes map[uint32]change
 	headers []stagedHeader
@@ -84,6 +86,10 @@ var batchPool = sync.Pool{New: func() any { return &batch{changes: map[uint32]ch
 
 // write decides each request, and appends the resulting records.
 func (b *batch) write() {
+	if !b.writesTombstones {
+		b.deferTombstones()
+		return
+	}
 	b.isDirect = b.needsDirectWrite()
 	b.stageTombstones(b.tombstones)
 	for _, q := range b.requests {
@@ -174,6 +180,10 @@ func (b *batch) publish(isDurable bool) {
 		if staged.next.state == stateLost {
 			r.hasLostFiles.Store(true) // not earlier: the repair that it starts must see the entry
 		}
+	}
+	if b.writesTombstones {
+		r.deferred.stopTimer()
+		r.deferred = deferredTombstones{}
 	}
 	if isDurable && b.length > 0 {
 		r.logEnd = b.end

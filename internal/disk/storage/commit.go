@@ -128,6 +128,7 @@ func (b *batch) takeRequests() {
 	b.requests, b.tombstones = append(b.requests, c.queue...), append(b.tombstones, c.tombstones...)
 	clear(c.queue)
 	c.queue, c.tombstones = c.queue[:0], nil
+	b.takeDeferredTombstones()
 }
 
 // commitInLog makes a written batch durable without the journal, and finishes it.

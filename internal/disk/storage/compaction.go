@@ -68,6 +68,7 @@ func (r *ReplicaStore) Compact(ctx context.Context, throttle Throttle) error {
 func (r *ReplicaStore) CompactDownTo(ctx context.Context, throttle Throttle, maxGarbageBytes int64) error {
 	r.compactionMutex.Lock()
 	defer r.compactionMutex.Unlock()
+	r.writeDeferredTombstones()
 	c := &compaction{replica: r, throttle: throttle}
 	err := c.run(ctx)
 	if err == nil && c.isResumed && r.GetStats().GarbageBytes > maxGarbageBytes {

@@ -64,6 +64,7 @@ type ReplicaStore struct {
 	checkpointEntries map[uint32]entry
 	index             *index // replaced under filesMutex too
 	totals            totals
+	deferred          deferredTombstones
 
 	bytesSinceCheckpoint int64
 	checkpointTimer      *time.Timer // nil unless a checkpoint is scheduled
@@ -105,11 +106,11 @@ func (r *ReplicaStore) GetStats() Stats {
 	for _, s := range r.segments {
 		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
-	neededBytes := r.totals.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.countKeptTombstonesLocked())
+	neededBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.countKeptTombstonesLocked())
 	return Stats{
 		SizeBytes:    logBytes + r.index.getSize(),
 		GarbageBytes: max(logBytes-neededBytes, 0),
-		FileCount:    r.totals.fileCount,
+		FileCount:    r.totals.fileCount - r.deferred.files.fileCount,
 	}
 }
 
@@ -283,6 +284,7 @@ func (r *ReplicaStore) close() {
 	}
 	r.mutex.Unlock()
 	r.committer.stop()
+	r.deferred.stopTimer()
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	r.index.close()
