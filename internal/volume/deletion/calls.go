@@ -26,8 +26,11 @@ type pendingTombstone struct {
 }
 
 type tombstoneResult struct {
+	target    tombstoneTarget
 	replicaID uint32 // From protocol.PersistResponse, or 0.
 	err       error
+	// isBatchRefused is set if err may concern only another file of the call.
+	isBatchRefused bool
 }
 
 // startPersistTombstone does not block.
@@ -36,6 +39,10 @@ func (s *Service) startPersistTombstone(target tombstoneTarget, pending pendingT
 		s.queueTombstone(target, pending)
 		return
 	}
+	s.startUnbatchedCall(target, pending)
+}
+
+func (s *Service) startUnbatchedCall(target tombstoneTarget, pending pendingTombstone) {
 	s.workers.Go(func() { s.sendTombstones(target, []pendingTombstone{pending}) })
 }
 
@@ -50,7 +57,6 @@ func (s *Service) queueTombstone(target tombstoneTarget, pending pendingTombston
 	queue.(*async.Coalescer[[]pendingTombstone]).Join(func(batch *[]pendingTombstone) { *batch = append(*batch, pending) })
 }
 
-// sendTombstones repeats a refused batch for each of its files, since the refusal may concern only one.
 func (s *Service) sendTombstones(target tombstoneTarget, batch []pendingTombstone) {
 	ctx, cancel := context.WithTimeout(s.ctx, metaclient.RequestTimeout)
 	defer cancel()
@@ -60,14 +66,10 @@ func (s *Service) sendTombstones(target tombstoneTarget, batch []pendingTombston
 	}
 	response, err := s.callPersistTombstones(ctx, target.address, request)
 	code := rpc.CodeOf(err)
-	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
+	isBatchRefused := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1
 	for _, pending := range batch {
-		if isRepeated {
-			s.workers.Go(func() { s.sendTombstones(target, []pendingTombstone{pending}) })
-		} else {
-			volume, _ := protocol.UnpackFile(pending.file)
-			pending.results <- tombstoneResult{response.GetReplicas()[volume], err}
-		}
+		volume, _ := protocol.UnpackFile(pending.file)
+		pending.results <- tombstoneResult{target, response.GetReplicas()[volume], err, isBatchRefused}
 	}
 }
 

@@ -5,15 +5,19 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
@@ -29,50 +33,8 @@ func newCallingService(t *testing.T) *Service {
 	t.Cleanup(pool.Close)
 	return New(replica.NewManager(replica.Config{
 		Peers: pool, Version: new(version.Active), RPC: newPeerProcedures(),
-		Session: metaclient.New(metaclient.Config{Location: new(protocol.Location), Peers: pool, Metrics: prometheus.NewRegistry()}),
+		Session: metaclient.New(metaclient.Config{Witness: new(history.Witness), Location: new(protocol.Location), Peers: pool, Metrics: prometheus.NewRegistry()}),
 	}), nil)
-}
-
-// sendTombstoneBacklog starts the tombstones of the files below fileCount at a peer that answers only afterwards.
-func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64, refusalCode rpc.Code) (callCount int, failedFiles []uint64) {
-	var calls atomic.Int32
-	started := make(chan struct{})
-	procedures := newPeerProcedures()
-	protocol.PersistTombstones.Handle(procedures, func(_ context.Context, request *protocol.DeleteRequest) (*protocol.PersistResponse, error) {
-		calls.Add(1)
-		<-started
-		if slices.Contains(request.Files, refusedFile) {
-			return nil, rpc.Errorf(refusalCode, "file %d is refused", refusedFile)
-		}
-		return new(protocol.PersistResponse), nil
-	})
-	peer, service := httptest.NewServer(procedures), newCallingService(t)
-	t.Cleanup(peer.Close)
-	results := make([]chan tombstoneResult, fileCount)
-	for file := range fileCount {
-		results[file] = make(chan tombstoneResult, 1)
-		service.queueTombstone(tombstoneTarget{address: peer.Listener.Addr().String()}, pendingTombstone{file, results[file]})
-	}
-	close(started)
-	for file := range fileCount {
-		if (<-results[file]).err != nil {
-			failedFiles = append(failedFiles, file)
-		}
-	}
-	return int(calls.Load()), failedFiles
-}
-
-func TestBacklogOfDeletesSharesOneCall(t *testing.T) {
-	callCount, failedFiles := sendTombstoneBacklog(t, 100, 100, rpc.Misdirected)
-	require.Empty(t, failedFiles)
-	require.LessOrEqual(t, callCount, maxTombstoneCallCount+1)
-}
-
-func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
-	for _, refusalCode := range []rpc.Code{rpc.Misdirected, rpc.NotFound} {
-		_, failedFiles := sendTombstoneBacklog(t, 100, 50, refusalCode)
-		require.Equal(t, []uint64{50}, failedFiles, refusalCode)
-	}
 }
 
 func TestServersThatCannotSyncATombstoneAcknowledgeNoDelete(t *testing.T) {
@@ -85,4 +47,91 @@ func TestServersThatCannotSyncATombstoneAcknowledgeNoDelete(t *testing.T) {
 	}
 	err := service.ReplicateTombstone(t.Context(), protocol.PackFile(1, 1), &protocol.Volume{Id: 1}, addresses)
 	require.Error(t, err)
+}
+
+const backlogFileCount = 100
+
+// fakePeer refuses each call that has a file for which isRefused holds.
+type fakePeer struct {
+	isRefused   func(file uint64) bool
+	refusalCode rpc.Code
+	callCount   atomic.Int32
+}
+
+func newWorkingPeer() *fakePeer { return &fakePeer{isRefused: func(uint64) bool { return false }} }
+
+func newRefusingPeer(code rpc.Code) *fakePeer {
+	return &fakePeer{isRefused: func(uint64) bool { return true }, refusalCode: code}
+}
+
+// startServer returns the peer's address. It answers once started is closed.
+func (p *fakePeer) startServer(t *testing.T, started <-chan struct{}) string {
+	procedures := newPeerProcedures()
+	protocol.PersistTombstones.Handle(procedures, func(_ context.Context, request *protocol.DeleteRequest) (*protocol.PersistResponse, error) {
+		p.callCount.Add(1)
+		<-started
+		if slices.ContainsFunc(request.Files, p.isRefused) {
+			return nil, rpc.Errorf(p.refusalCode, "one of the files %v is refused", request.Files)
+		}
+		return new(protocol.PersistResponse), nil
+	})
+	server := httptest.NewServer(procedures)
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// replicateBacklog replicates the tombstones of the files below backlogFileCount to peers, as one batch for each.
+func replicateBacklog(t *testing.T, peers ...*fakePeer) (failedFiles []uint64) {
+	service, volume, started := newCallingService(t), new(protocol.Volume), make(chan struct{})
+	service.refusalDelay = time.Hour
+	var targets []tombstoneTarget
+	for index, peer := range peers {
+		target := tombstoneTarget{address: peer.startServer(t, started), disk: 1}
+		targets = append(targets, target)
+		volume.Replicas = append(volume.Replicas, &protocol.VolumeMember{
+			Id: uint32(index + 1), Server: uint32(index + 1), Disk: target.disk, Location: &protocol.Location{Address: target.address},
+		})
+		for callIndex := range int32(maxTombstoneCallCount) {
+			service.queueTombstone(target, pendingTombstone{backlogFileCount, make(chan tombstoneResult, 1)})
+			require.Eventually(t, func() bool { return peer.callCount.Load() > callIndex }, time.Minute, time.Millisecond)
+		}
+	}
+	var deletes sync.WaitGroup
+	failures := make([]error, backlogFileCount)
+	for file := range uint64(backlogFileCount) {
+		deletes.Go(func() {
+			failures[file] = service.ReplicateTombstone(t.Context(), file, volume, service.listMemberAddresses(volume))
+		})
+	}
+	for _, target := range targets {
+		queue, _ := service.calls.Load(target)
+		require.Eventually(t, func() (isComplete bool) {
+			queue.(*async.Coalescer[[]pendingTombstone]).Join(func(batch *[]pendingTombstone) { isComplete = len(*batch) == backlogFileCount })
+			return isComplete
+		}, time.Minute, time.Millisecond)
+	}
+	close(started)
+	deletes.Wait()
+	service.Wait()
+	for file, err := range failures {
+		if err != nil {
+			failedFiles = append(failedFiles, uint64(file))
+		}
+	}
+	return failedFiles
+}
+
+func TestBacklogOfDeletesSharesOneCallAlsoAtARefusingReplica(t *testing.T) {
+	peers := []*fakePeer{newWorkingPeer(), newWorkingPeer(), newRefusingPeer(rpc.Misdirected)}
+	require.Empty(t, replicateBacklog(t, peers...))
+	for _, peer := range peers {
+		require.EqualValues(t, maxTombstoneCallCount+1, peer.callCount.Load())
+	}
+}
+
+func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
+	for _, refusalCode := range []rpc.Code{rpc.Misdirected, rpc.NotFound} {
+		peer := &fakePeer{isRefused: func(file uint64) bool { return file == 50 }, refusalCode: refusalCode}
+		require.Equal(t, []uint64{50}, replicateBacklog(t, peer, newWorkingPeer(), newRefusingPeer(rpc.Unavailable)), refusalCode)
+	}
 }

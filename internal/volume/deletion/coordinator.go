@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -31,78 +30,38 @@ func (s *Service) Delete(ctx context.Context, r *replica.Replica, key uint32) (s
 func (s *Service) ReplicateTombstone(ctx context.Context, file uint64, volume *protocol.Volume, addresses []string) error {
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
-	replicaCount, safeCount, voterCount := max(len(addresses), len(volume.GetReplicas()), replicaset.VoterCount), 0, 0
+	replicaCount := max(len(addresses), len(volume.GetReplicas()), replicaset.VoterCount)
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	voterResults, learnerResults := make(chan tombstoneResult, len(addresses)), make(chan tombstoneResult, len(addresses))
+	round := tombstoneRound{service: s, volume: volume, pendingCount: len(addresses), refusalDelay: s.refusalDelay}
+	results := make(chan tombstoneResult, len(addresses))
+	round.tombstone = pendingTombstone{file, results}
 	for _, address := range addresses {
-		results := learnerResults
-		if s.isDeleteVoter(volume, address) {
-			results = voterResults
-		}
-		s.startPersistTombstone(tombstoneTarget{address, volume.FindNewestDiskAt(address)}, pendingTombstone{file, results})
+		s.startPersistTombstone(tombstoneTarget{address, volume.FindNewestDiskAt(address)}, round.tombstone)
 	}
-	var failures []error
-	var replicaIDs []uint32
-	var movedVolumes chan *protocol.Volume // Not nil while a lookup is in progress.
-	for pendingCount := len(addresses); (pendingCount > 0 || movedVolumes != nil) && ctx.Err() == nil; {
-		var result tombstoneResult
+	for (round.pendingCount > 0 || round.movedVolumes != nil) && ctx.Err() == nil {
 		select {
-		case moved := <-movedVolumes:
+		case result := <-results:
+			if round.addResult(result); volume.HasDeleteQuorum(round.voterCount, round.replicaIDs) {
+				return nil
+			} else if round.pendingCount == 0 {
+				round.resolveRefusals(ctx)
+			}
+		case <-round.refusalTimeout:
+			round.resolveRefusals(ctx)
+		case moved := <-round.movedVolumes:
 			if moved != nil {
 				return s.ReplicateTombstone(ctx, file, moved, s.listMemberAddresses(moved))
 			}
-			movedVolumes = nil
-			continue
-		case result = <-voterResults:
-			if result.err == nil {
-				voterCount++
-			}
-		case result = <-learnerResults:
+			round.movedVolumes = nil
 		case <-ctx.Done():
-			result.err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
-		}
-		pendingCount--
-		if replicaIDs = append(replicaIDs, result.replicaID); volume.HasDeleteQuorum(voterCount, replicaIDs) {
-			return nil
-		}
-		err := result.err
-		if err == nil || rpc.CodeOf(err) == rpc.NotFound {
-			safeCount++
-		}
-		if err != nil {
-			failures = append(failures, err)
-		}
-		// The source of a move refuses once the move has ended, which makes the learner a voter.
-		if rpc.CodeOf(err) == rpc.Misdirected {
-			lookupResult := make(chan *protocol.Volume, 1)
-			movedVolumes = lookupResult
-			s.workers.Go(func() { lookupResult <- s.findMovedVolume(ctx, volume) })
+			round.failures = append(round.failures, fmt.Errorf("%d of the servers %v have not answered", round.pendingCount, addresses))
 		}
 	}
-	if safeCount == replicaCount {
+	if round.safeCount == replicaCount {
 		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, counting a move as one, so repeat the delete: %v; "+
-		"for a server that is lost, run smalti admin drain --no-wait", replicaset.Quorum, failures)
-}
-
-// findMovedVolume returns the current state of volume if a move has ended since, and nil otherwise or after an error.
-func (s *Service) findMovedVolume(ctx context.Context, volume *protocol.Volume) *protocol.Volume {
-	if _, err := s.session.WaitForBarrier(ctx, time.Now().Add(metaclient.RequestTimeout)); err != nil {
-		return nil
-	}
-	volumes, err := s.session.FindVolumes(ctx, []uint32{volume.GetId()})
-	if err != nil {
-		return nil
-	}
-	current := volumes[volume.GetId()]
-	for _, member := range current.GetReplicas() {
-		wasVoter := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.IsVoter() }
-		if member.IsVoter() && !slices.ContainsFunc(volume.GetReplicas(), wasVoter) {
-			return current
-		}
-	}
-	return nil
+		"for a server that is lost, run smalti admin drain --no-wait", replicaset.Quorum, round.failures)
 }
 
 func (s *Service) listMemberAddresses(volume *protocol.Volume) []string {

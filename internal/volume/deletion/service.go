@@ -7,6 +7,7 @@ package deletion
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -17,10 +18,11 @@ import (
 
 // Service coordinates the deletes of one volume server, and records those of its peers.
 type Service struct {
-	manager *replica.Manager
-	config  replica.Config
-	session *metaclient.Session
-	reads   *read.Service
+	manager      *replica.Manager
+	config       replica.Config
+	session      *metaclient.Session
+	reads        *read.Service
+	refusalDelay time.Duration
 
 	ctx     context.Context
 	workers async.Tracker
@@ -31,7 +33,7 @@ type Service struct {
 // New returns a service, and registers its procedures.
 func New(manager *replica.Manager, reads *read.Service) *Service {
 	config := manager.Config()
-	s := &Service{manager: manager, config: config, session: config.Session, reads: reads, ctx: manager.Context()}
+	s := &Service{manager: manager, config: config, session: config.Session, reads: reads, ctx: manager.Context(), refusalDelay: defaultRefusalDelay}
 	protocol.PersistTombstones.Handle(config.RPC, s.persistTombstones)
 	protocol.PersistAllTombstones.Handle(config.RPC, s.persistAllTombstones)
 	protocol.PersistEarlyDeletes.Handle(config.RPC, newEarlyDeleteLoader(s).persistDeletes)
