@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,9 +226,11 @@ func (d *httpDriver) setBody(request *fasthttp.Request, body content) {
 	request.AppendBodyString(trailer)
 }
 
-type lookupReply struct{ Locations []struct{ URL string } }
+type location struct{ URL string }
 
-// sendToReplica tries the server that took the upload, then random replicas.
+type lookupReply struct{ Locations []location }
+
+// sendToReplica tries the server that took the upload, and after each failure a random other replica.
 func (d *httpDriver) sendToReplica(ctx context.Context, f *file, e exchange) error {
 	e.address, e.path = f.address, "/"+f.id
 	return retry(ctx, func(isRetry bool) error {
@@ -236,8 +239,8 @@ func (d *httpDriver) sendToReplica(ctx context.Context, f *file, e exchange) err
 			if err := d.askMetadata(ctx, "/dir/lookup?volumeId="+f.id, &reply); err != nil {
 				return err
 			}
-			if len(reply.Locations) > 0 {
-				e.address = reply.Locations[rand.IntN(len(reply.Locations))].URL
+			if others := slices.DeleteFunc(reply.Locations, func(l location) bool { return l.URL == e.address }); len(others) > 0 {
+				e.address = others[rand.IntN(len(others))].URL
 			}
 		}
 		return d.send(ctx, e)
