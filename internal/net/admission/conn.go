@@ -126,14 +126,14 @@ func (c *Conn) BeginDrain() bool {
 func (c *Conn) HasClientClosed() bool { return c.isDisconnected() }
 
 func (c *Conn) suspendRequest() {
-	if c.requestState.CompareAndSwap(requestRunning, requestSuspended) {
+	if c != nil && c.requestState.CompareAndSwap(requestRunning, requestSuspended) {
 		c.controller.requests.release()
 	}
 }
 
 // resumeRequest does not wait, so it may exceed the limit.
 func (c *Conn) resumeRequest() {
-	if c.requestState.CompareAndSwap(requestSuspended, requestRunning) {
+	if c != nil && c.requestState.CompareAndSwap(requestSuspended, requestRunning) {
 		c.controller.requests.runningCount.Add(1)
 	}
 }
@@ -216,6 +216,9 @@ func (c *Conn) reset() {
 }
 
 func (c *Conn) isDisconnected() bool {
+	if c == nil {
+		return false
+	}
 	isDisconnected, _ := inspectSocket(c.Socket)
 	return isDisconnected
 }
@@ -231,6 +234,9 @@ func (c *Conn) checkAbandonment() {
 // retries, but a client whose connections are all held queues its requests until they time out.
 // A quarter of the usable connections without a request in progress therefore stays free.
 func (c *Conn) getQueueLimit() int {
+	if c == nil {
+		return maxHeldRequestCount
+	}
 	count := int(c.controller.connectionCount.Load())
 	if c.phase == phaseAccepted {
 		return count

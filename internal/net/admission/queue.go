@@ -73,7 +73,7 @@ type waiter struct {
 	isAdmitted chan bool
 }
 
-// wait reports whether it has acquired a unit of the resource for conn.
+// wait reports whether it has acquired a unit of the resource for conn, which is nil for an RPC call.
 func (q *queue) wait(conn *Conn, p Priority) bool {
 	q.mutex.Lock()
 	now := time.Now()

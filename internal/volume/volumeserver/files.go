@@ -76,6 +76,11 @@ func signSeparately(local *replica.Replica, id fileid.ID) fileid.ID {
 
 // DeleteFile implements blobapi.Backend.
 func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
+	release, err := s.deleteLimiter.Admit(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
 	local, err := s.resolveForWrite(ctx, id)
 	if errors.Is(err, replica.ErrDropped) {
 		return 0, nil

@@ -18,6 +18,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/readcache"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/seaweed/serve"
@@ -44,6 +45,7 @@ type Server struct {
 	reads                      *read.Service
 	repairs                    *repair.Service
 	deletes                    *deletion.Service
+	deleteLimiter              *admission.DeleteLimiter
 	reclaimer                  *reclaim.Service
 	replicator                 *upload.Replicator
 	maintenance                *maintenance.Service
@@ -94,6 +96,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.reads = read.New(s.manager, s.readCache)
 	s.repairs = repair.New(s.manager, s.reads)
 	s.deletes = deletion.New(s.manager, s.reads)
+	s.deleteLimiter = admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
 	s.reclaimer = reclaim.New(s.manager, s.deletes)
 	s.replicator = upload.New(upload.Config{
 		Manager: s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
