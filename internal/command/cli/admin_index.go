@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ func (c *auditIndexCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	})
 	switch {
+	case report.LostFileCount > 0 && !report.IsListingComplete:
+		return fmt.Errorf(`%d files are lost, or on absent disks that the metadata does not know; see "smalti status"`, report.LostFileCount)
 	case report.LostFileCount > 0:
 		return fmt.Errorf("%d files are lost; upload the damaged objects again, or delete them", report.LostFileCount)
 	case report.OrphanCount > 0:
@@ -76,6 +79,11 @@ func (listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) er
 	catalog, err := archive.LoadCatalog(ctx, clusterfiles.NewArchiveStorage(cluster))
 	if err != nil {
 		return err
+	}
+	if isComplete, err := clusterfiles.IsArchiveComplete(ctx, cluster); err != nil {
+		return err
+	} else if !isComplete {
+		fmt.Fprintln(os.Stderr, `Absent volume disks may have later restore points; see "smalti status".`)
 	}
 	records := []restorePointRecord{}
 	for _, history := range slices.Backward(catalog) {

@@ -34,7 +34,7 @@ type File struct {
 
 // Storage has the files. It is safe for concurrent use.
 type Storage interface {
-	// ListFiles fails unless its result is complete.
+	// ListFiles may omit files. That can only make the last restore point older, and fewer files obsolete.
 	ListFiles(context.Context) ([]File, error)
 	SaveFile(ctx context.Context, name string, content []byte) error
 	ReadFile(context.Context, fileid.ID) ([]byte, error)

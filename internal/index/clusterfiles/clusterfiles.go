@@ -15,13 +15,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const maxConcurrentStats = 32
 
-// visitCollection calls visit with each live file. It fails if the listing may be wrong.
-func visitCollection(ctx context.Context, cluster *client.Client, collection string, visit func(fileid.ID)) error {
+// visitCollection calls visit with each live file. isComplete is false if absent disks may have more, which can be so forever.
+func visitCollection(ctx context.Context, cluster *client.Client, collection string, visit func(fileid.ID)) (isComplete bool, _ error) {
+	isComplete = true
 	for request := (&protocol.ListFilesRequest{Collection: &collection}); ; {
 		var page *protocol.ListFilesResponse
 		err := cluster.RetryCall(ctx, func() (err error) {
@@ -29,18 +29,16 @@ func visitCollection(ctx context.Context, cluster *client.Client, collection str
 			return err
 		})
 		if err != nil {
-			return err
+			return false, err
 		}
-		if page.MayLackVolumes || len(page.UncertainVolumes) > 0 {
-			return rpc.Errorf(rpc.Unavailable, `the listing of collection %s may be incomplete (uncertain volumes: %v); see "smalti status"`, collection, page.UncertainVolumes)
-		}
+		isComplete = isComplete && !page.MayLackVolumes && len(page.UncertainVolumes) == 0
 		for _, files := range page.Volumes {
 			for index, key := range files.Keys {
 				visit(fileid.ID{Volume: files.Volume, BaseKey: key, BatchCount: 1, MAC: files.Macs[index]})
 			}
 		}
 		if request.Start = page.NextStart; page.NextStart == 0 {
-			return nil
+			return isComplete, nil
 		}
 	}
 }
@@ -49,11 +47,13 @@ func visitCollection(ctx context.Context, cluster *client.Client, collection str
 type Content struct{ Cluster *client.Client }
 
 // VisitFiles calls visit with each live file of an object or a part.
-func (c Content) VisitFiles(ctx context.Context, visit func(fileid.ID)) error {
-	if err := visitCollection(ctx, c.Cluster, protocol.ObjectCollection, visit); err != nil {
-		return err
+func (c Content) VisitFiles(ctx context.Context, visit func(fileid.ID)) (isComplete bool, _ error) {
+	hasAllObjects, err := visitCollection(ctx, c.Cluster, protocol.ObjectCollection, visit)
+	if err != nil {
+		return false, err
 	}
-	return visitCollection(ctx, c.Cluster, protocol.UploadCollection, visit)
+	hasAllUploads, err := visitCollection(ctx, c.Cluster, protocol.UploadCollection, visit)
+	return hasAllObjects && hasAllUploads, err
 }
 
 // DeleteFile tries each collection, since a row has only the id. The copy that finishes a resumable upload is in a user's collection.
@@ -73,6 +73,11 @@ type archiveStorage struct {
 	lastListing atomic.Pointer[map[fileid.ID]archive.File]
 }
 
+// IsArchiveComplete reports whether no absent disk can have further files of the archive.
+func IsArchiveComplete(ctx context.Context, cluster *client.Client) (bool, error) {
+	return visitCollection(ctx, cluster, protocol.IndexCollection, func(fileid.ID) {})
+}
+
 // NewArchiveStorage returns the storage of the index's archive.
 func NewArchiveStorage(cluster *client.Client) archive.Storage {
 	s := &archiveStorage{files: cluster.WithCollection(protocol.IndexCollection)}
@@ -81,7 +86,7 @@ func NewArchiveStorage(cluster *client.Client) archive.Storage {
 }
 
 func (s *archiveStorage) ListFiles(ctx context.Context) (files []archive.File, err error) {
-	if err := visitCollection(ctx, s.files, protocol.IndexCollection, func(id fileid.ID) { files = append(files, archive.File{ID: id}) }); err != nil {
+	if _, err := visitCollection(ctx, s.files, protocol.IndexCollection, func(id fileid.ID) { files = append(files, archive.File{ID: id}) }); err != nil {
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)

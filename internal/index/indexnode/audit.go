@@ -24,7 +24,7 @@ func (r *replica) auditFiles(ctx context.Context, request *indexrpc.AuditRequest
 	}
 	defer r.auditMutex.Unlock()
 	liveBefore, liveAfter := names.FileSet{}, names.FileSet{}
-	if err := files.VisitFiles(ctx, liveBefore.AddFile); err != nil {
+	if _, err := files.VisitFiles(ctx, liveBefore.AddFile); err != nil {
 		return nil, err
 	}
 	report, err := r.scanRows(ctx, nil)
@@ -33,7 +33,7 @@ func (r *replica) auditFiles(ctx context.Context, request *indexrpc.AuditRequest
 	}
 	var orphans []fileid.ID
 	response := &indexrpc.AuditResponse{RowCount: report.RowCount, GarbageFileCount: report.GarbageFileCount, OwnedFileCount: report.OwnedFiles.CountFiles()}
-	err = files.VisitFiles(ctx, func(id fileid.ID) {
+	response.IsListingComplete, err = files.VisitFiles(ctx, func(id fileid.ID) {
 		if liveAfter.AddFile(id); liveBefore.HasFile(id) && !report.OwnedFiles.HasFile(id) {
 			if response.OrphanCount++; response.OrphanCount <= request.DeletedOrphanCount {
 				orphans = append(orphans, id)

@@ -44,8 +44,8 @@ type Config struct {
 
 // Files are the cluster's files that rows own.
 type Files interface {
-	// VisitFiles calls visit with each live file, or fails.
-	VisitFiles(ctx context.Context, visit func(fileid.ID)) error
+	// VisitFiles calls visit with each live file. isComplete is false if absent disks may have more.
+	VisitFiles(ctx context.Context, visit func(fileid.ID)) (isComplete bool, _ error)
 	// DeleteFile commits the tombstone of a file, which may be unsaved.
 	DeleteFile(context.Context, fileid.ID) error
 }

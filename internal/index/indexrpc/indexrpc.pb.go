@@ -741,8 +741,10 @@ type AuditResponse struct {
 	DamagedObjects []string `protobuf:"bytes,5,rep,name=damaged_objects,json=damagedObjects,proto3" json:"damaged_objects,omitempty"`
 	// The owned files that wait for their deletion.
 	GarbageFileCount uint64 `protobuf:"varint,6,opt,name=garbage_file_count,json=garbageFileCount,proto3" json:"garbage_file_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Otherwise absent volume disks may have the lost files.
+	IsListingComplete bool `protobuf:"varint,7,opt,name=is_listing_complete,json=isListingComplete,proto3" json:"is_listing_complete,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuditResponse) Reset() {
@@ -817,6 +819,13 @@ func (x *AuditResponse) GetGarbageFileCount() uint64 {
 	return 0
 }
 
+func (x *AuditResponse) GetIsListingComplete() bool {
+	if x != nil {
+		return x.IsListingComplete
+	}
+	return false
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
@@ -877,14 +886,15 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
 	"\fAuditRequest\x120\n" +
-	"\x14deleted_orphan_count\x18\x01 \x01(\x04R\x12deletedOrphanCount\"\xf8\x01\n" +
+	"\x14deleted_orphan_count\x18\x01 \x01(\x04R\x12deletedOrphanCount\"\xa8\x02\n" +
 	"\rAuditResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12(\n" +
 	"\x10owned_file_count\x18\x02 \x01(\x04R\x0eownedFileCount\x12!\n" +
 	"\forphan_count\x18\x03 \x01(\x04R\vorphanCount\x12&\n" +
 	"\x0flost_file_count\x18\x04 \x01(\x04R\rlostFileCount\x12'\n" +
 	"\x0fdamaged_objects\x18\x05 \x03(\tR\x0edamagedObjects\x12,\n" +
-	"\x12garbage_file_count\x18\x06 \x01(\x04R\x10garbageFileCountB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\x12garbage_file_count\x18\x06 \x01(\x04R\x10garbageFileCount\x12.\n" +
+	"\x13is_listing_complete\x18\a \x01(\bR\x11isListingCompleteB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once
