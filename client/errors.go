@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -156,8 +157,10 @@ func (c *Client) repeatAttempt(ctx context.Context, circuit *breaker, sends *sen
 		if rpc.CodeOf(err) == rpc.Overloaded {
 			delay = max(delay, minOverloadRetryDelay)
 		}
+		backoff := stagetrace.StartSpan(ctx, stagetrace.Backoff)
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):
+			backoff.End()
 			if c.outages.isAbandoned(ctx, startTime) {
 				return err
 			}

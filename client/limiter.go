@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -109,6 +110,7 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	element := l.waiters.PushBack(queued)
 	l.mutex.Unlock()
 
+	defer stagetrace.StartSpan(ctx, stagetrace.Queue).End()
 	select {
 	case isAdmitted := <-queued.admission:
 		return isAdmitted

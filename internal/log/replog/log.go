@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -141,12 +142,14 @@ func (l *Log) StartRead(done func(*ReadRound, error)) {
 
 // Propose is the blocking form of StartProposal. The end of ctx does not withdraw proposal.
 func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
+	defer stagetrace.StartSpan(ctx, stagetrace.Log).End()
 	return async.Await(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
 }
 
 // Read is the blocking form of StartRead. It ends after RequestTimeout even while the log's
 // goroutine is busy, as with a backlog of commands or the installation of a snapshot.
 func (l *Log) Read(parent context.Context) (*ReadRound, error) {
+	defer stagetrace.StartSpan(parent, stagetrace.Log).End()
 	ctx, cancel := context.WithTimeout(parent, RequestTimeout)
 	defer cancel()
 	round, err := async.Await(ctx, l.StartRead)
@@ -172,6 +175,7 @@ func (l *Log) wait(ctx context.Context, index uint64, slots []uint64) error {
 	if index <= l.AppliedIndex() {
 		return nil
 	}
+	defer stagetrace.StartSpan(ctx, stagetrace.Log).End()
 	_, err := async.Await(ctx, func(done func(struct{}, error)) {
 		wait := waitRequest{index: index, slots: slots, done: func(err error) { done(struct{}{}, err) }}
 		if err := push(&l.inbox, &l.inbox.waits, wait); err != nil {

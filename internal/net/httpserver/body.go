@@ -3,6 +3,8 @@ package httpserver
 import (
 	"io"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 )
 
 // maxDiscardedSize is the most unread input that is skipped to keep a connection.
@@ -16,6 +18,7 @@ type body struct {
 	remaining int64
 	// awaitsContinue means that the client sends the body only after "100 Continue".
 	awaitsContinue bool
+	isLong         bool
 	err            error
 }
 
@@ -35,6 +38,12 @@ func (b *body) Read(buffer []byte) (int, error) {
 	}
 	if b.remaining < 0 || c.reader.Buffered() == 0 {
 		c.readDeadline.Extend(c.server.config.StallTimeout)
+		// A long body also waits for the disks between its reads, which is no delay. Its trace starts after the last read.
+		if b.isLong {
+			defer c.trace.Reset()
+		} else {
+			defer stagetrace.StartSpan(c.trace, stagetrace.Client).End()
+		}
 	}
 	size, err := b.source.Read(buffer)
 	if b.remaining > 0 {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/deadline"
 	"github.com/mosaic-lens/smalti/internal/net/tlsbatch"
@@ -57,6 +58,7 @@ type connection struct {
 	headerValues []string
 	body         body
 	response     response
+	trace        *stagetrace.Trace
 	accessRecord *accesslog.Record // nil unless a request that will be logged is in progress.
 }
 
@@ -75,9 +77,10 @@ func (c *connection) initialize(ctx context.Context) {
 	c.limited = io.LimitedReader{R: c.socket, N: math.MaxInt64}
 	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
 	c.readDeadline = deadline.NewCoarse(c.socket.SetReadDeadline)
+	c.trace = stagetrace.New(ctx)
 	c.template = (&http.Request{
 		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, URL: &c.url, Header: c.header, RemoteAddr: c.socket.RemoteAddr().String(),
-	}).WithContext(ctx)
+	}).WithContext(c.trace)
 	if socket, isTLS := c.socket.(*tls.Conn); isTLS {
 		c.template.TLS = new(socket.ConnectionState())
 	}
@@ -141,7 +144,7 @@ func (c *connection) serveRequest() bool {
 	}
 	c.response.reset(c, request)
 	c.beginAccessRecord(request)
-	err = c.admitted.BeginRequest(c.server.config.Prioritize(request))
+	err = c.admitRequest(request)
 	c.response.closesConnection = request.Close || c.admitted.IsReserve()
 	if err == nil {
 		c.server.config.Handler.ServeHTTP(&c.response, request)
@@ -160,6 +163,27 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	return c.body.discard()
+}
+
+// admitRequest starts the trace, which ends when the response starts. A profile is slow by design, so critical requests have none.
+func (c *connection) admitRequest(request *http.Request) error {
+	priority := c.server.config.Prioritize(request)
+	if priority != admission.PriorityCritical {
+		c.response.tracedOperation = getOperation(request)
+	}
+	c.body.isLong = c.body.remaining < 0 || c.body.remaining > maxDiscardedSize
+	c.trace.Reset()
+	defer stagetrace.StartSpan(c.trace, stagetrace.Admission).End()
+	return c.admitted.BeginRequest(priority)
+}
+
+// getOperation omits the path of a file, which permits reading it.
+func getOperation(request *http.Request) string {
+	switch path := request.URL.Path; path {
+	case "/dir/assign", "/dir/lookup", "/submit":
+		return path
+	}
+	return request.Method
 }
 
 func (c *connection) beginAccessRecord(request *http.Request) {

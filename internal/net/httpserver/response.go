@@ -29,8 +29,10 @@ var buffersPool = sync.Pool{New: func() any { return new(outputBuffers) }}
 // response is the http.ResponseWriter. WriteHeader encodes the handler's headers. The framing headers follow
 // when the length of the body is known, or when it turns out that the body has to be streamed.
 type response struct {
-	connection *connection
-	header     http.Header
+	// tracedOperation is empty for a request without a trace.
+	tracedOperation string
+	connection      *connection
+	header          http.Header
 	*outputBuffers
 
 	isHead, isVersion10 bool
@@ -63,6 +65,9 @@ func (r *response) WriteHeader(status int) {
 	}
 	r.status = status
 	r.connection.admitted.EndRequest()
+	if r.tracedOperation != "" {
+		r.connection.server.config.SlowRequests.RecordRequest(r.connection.trace, r.tracedOperation)
+	}
 	r.outputBuffers = buffersPool.Get().(*outputBuffers)
 	output := strconv.AppendInt(append(r.output[:0], "HTTP/1.1 "...), int64(status), 10)
 	output = append(append(output, ' '), http.StatusText(status)...)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/process/accesslog"
 )
@@ -38,9 +39,11 @@ const (
 type Config struct {
 	// AccessLog is nil for none.
 	AccessLog *accesslog.Log
-	Handler   http.Handler
-	Logger    *slog.Logger
-	TLS       *tls.Config
+	// SlowRequests is nil for none.
+	SlowRequests *stagetrace.Recorder
+	Handler      http.Handler
+	Logger       *slog.Logger
+	TLS          *tls.Config
 	// Admission limits the connections, and the requests by the result of Prioritize.
 	Admission  *admission.Controller
 	Prioritize func(*http.Request) admission.Priority

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 )
 
 const (
@@ -134,6 +136,7 @@ func (p Procedure[Request, Response]) CallHedged(
 	if len(clients) == 0 {
 		return nil, Errorf(Unavailable, "call %s: no node is known", p.name)
 	}
+	defer stagetrace.StartSpan(ctx, stagetrace.Call).End()
 	type attempt struct {
 		response *Response
 		err      error

@@ -12,6 +12,7 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 )
 
 // Role is the privilege of a connection. Each role includes the lower ones.
@@ -160,6 +161,14 @@ func (p Procedure[Request, Response]) register(server *Server, handle func(*Requ
 // ends when the caller's connection closes.
 func (p Procedure[Request, Response]) Handle(server *Server, handle func(context.Context, *Request) (*Response, error)) {
 	p.HandleInline(server, func(request *Request, responder Responder[Response]) {
-		responder.Go(func() { responder.Reply(handle(responder.Context(), request)) })
+		responder.Go(func() {
+			ctx := responder.Context()
+			if p.role <= RoleClient { // The calls of operators and nodes can be slow by design.
+				trace := stagetrace.New(ctx)
+				defer server.SlowRequests.RecordRequest(trace, p.name)
+				ctx = trace
+			}
+			responder.Reply(handle(ctx, request))
+		})
 	})
 }

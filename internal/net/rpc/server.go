@@ -14,6 +14,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/net/deadline"
 )
 
@@ -36,6 +37,9 @@ type Grant struct {
 
 // Server serves procedures and streams. Register them all before it serves Path.
 type Server struct {
+	// SlowRequests, unless nil, gets the traces of clients' calls. Set it before the server serves.
+	SlowRequests *stagetrace.Recorder
+
 	clusterID string
 	authorize func(*http.Request) (Grant, error)
 	handlers  map[uint16]handler

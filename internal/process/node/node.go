@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/httpserver"
@@ -39,6 +40,7 @@ type Node struct {
 	Listen func() (net.Listener, error)
 
 	credentials    credentials
+	slowRequests   stagetrace.Recorder
 	shutdownSocket net.Listener
 	monitors       *monitorSet
 	accessLog      *accesslog.Log // nil without Config.AccessLog.
@@ -87,6 +89,7 @@ func (n *Node) Run(ctx context.Context) error {
 		}),
 		AuthorizeConnection: n.credentials.authorizeConnection,
 	}
+	environment.RPC.SlowRequests = &n.slowRequests
 	defer environment.HTTP.CloseIdleConnections()
 	defer environment.Peers.Close()
 	defer environment.RPC.Close()
@@ -117,6 +120,9 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watcher.Go(func() { n.watchCredentials(ctx, service, credentialSum) })
+	if n.Listen == nil { // A simulated node has no host.
+		watcher.Go(func() { logSlowRequests(ctx, n.Logger, &n.slowRequests, readHostSample) })
+	}
 	return n.serve(ctx, listeners, environment, h)
 }
 

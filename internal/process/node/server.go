@@ -21,7 +21,7 @@ const (
 
 func (n *Node) newServerConfig(handler http.Handler, controller *admission.Controller) httpserver.Config {
 	config := httpserver.Config{
-		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
+		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog, SlowRequests: &n.slowRequests,
 		Admission: controller, Prioritize: n.prioritizeRequest, MaxHeaderBytes: maxHeaderBytes,
 		HeaderTimeout: headerTimeout, IdleTimeout: max(n.Config.IdleTimeout, minIdleTimeout), StallTimeout: httpapi.StallTimeout,
 	}

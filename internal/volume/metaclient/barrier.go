@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -99,6 +100,7 @@ func (s *Session) WaitForBarrier(ctx context.Context, deadline time.Time) (*Barr
 
 // wait reports whether the barrier has ended before deadline and before ctx.
 func (b *Barrier) wait(ctx context.Context, deadline time.Time) bool {
+	defer stagetrace.StartSpan(ctx, stagetrace.Metadata).End()
 	<-b.doneOrSlow
 	select {
 	case <-b.done:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -50,6 +51,7 @@ func (b *batcher[Item, Result]) start(item Item, done func(Result, error)) {
 
 // call is the blocking form of start.
 func (b *batcher[Item, Result]) call(ctx context.Context, item Item) (Result, error) {
+	defer stagetrace.StartSpan(ctx, stagetrace.Metadata).End()
 	result, err := async.Await(ctx, func(done func(Result, error)) { b.start(item, done) })
 	if err != nil && ctx.Err() != nil {
 		err = errNoMajority

@@ -19,6 +19,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -33,12 +34,14 @@ const RequestOverhead = 2 << 10
 
 // Config holds what a Replicator needs.
 type Config struct {
-	Manager *replica.Manager
-	Reads   *read.Service
-	Buffers *bufferpool.Budget
-	Metrics prometheus.Registerer
-	RPC     *rpc.Server
-	Peers   *rpc.Pool
+	// SlowRequests is nil for none.
+	SlowRequests *stagetrace.Recorder
+	Manager      *replica.Manager
+	Reads        *read.Service
+	Buffers      *bufferpool.Budget
+	Metrics      prometheus.Registerer
+	RPC          *rpc.Server
+	Peers        *rpc.Pool
 	// QuotaBytes bounds the large content that waits for any one disk, of this server or of a peer.
 	QuotaBytes int64
 	Admission  *admission.UploadLimiter
@@ -46,6 +49,7 @@ type Config struct {
 
 // Replicator coordinates this server's uploads, and votes on those of other servers.
 type Replicator struct {
+	slowRequests               *stagetrace.Recorder
 	manager                    *replica.Manager
 	reads                      *read.Service
 	buffers                    *bufferpool.Budget
@@ -68,7 +72,8 @@ type Replicator struct {
 // New returns a Replicator, and registers its procedures.
 func New(config Config) *Replicator {
 	r := &Replicator{
-		manager: config.Manager, reads: config.Reads, buffers: config.Buffers, clients: config.Peers, admission: config.Admission,
+		slowRequests: config.SlowRequests,
+		manager:      config.Manager, reads: config.Reads, buffers: config.Buffers, clients: config.Peers, admission: config.Admission,
 		missedCopies: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",

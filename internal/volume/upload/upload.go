@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -162,6 +163,7 @@ func (u *upload) recordVote(index int, result vote) {
 	u.votingTime.Store(int64(time.Since(u.waitStartTime)))
 	if failure != nil {
 		u.stopWatchdogLocked()
+		u.recordDelayLocked()
 		u.mutex.Unlock()
 		u.finish(failure)
 		return
@@ -171,6 +173,16 @@ func (u *upload) recordVote(index int, result vote) {
 	}
 	u.mutex.Unlock()
 	u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
+}
+
+// recordDelayLocked reports the stages of an upload that ends late.
+func (u *upload) recordDelayLocked() {
+	if delay := time.Since(u.waitStartTime); delay >= stagetrace.SlowDelay && !u.waitStartTime.IsZero() {
+		request := stagetrace.SlowRequest{Operation: "upload", StartTime: u.waitStartTime, Delay: delay}
+		votingTime := time.Duration(u.votingTime.Load())
+		request.Durations[stagetrace.Replication], request.Durations[stagetrace.Metadata] = votingTime, delay-votingTime
+		u.replicator.slowRequests.AddSlowRequest(request)
+	}
 }
 
 // describeFile returns the file as the replicas have stored it, once the upload has succeeded.
@@ -224,6 +236,7 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 	}
 	u.mutex.Lock()
 	u.stopWatchdogLocked()
+	u.recordDelayLocked()
 	u.phase = phaseFailed
 	if err == nil {
 		u.phase = phaseSaved
