@@ -100,8 +100,6 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 	}
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	s.options.EnsureDefaults()
-	scheduler := &compactionScheduler{CompactionScheduler: s.options.Experimental.CompactionScheduler}
-	s.options.Experimental.CompactionScheduler = scheduler
 	if !isNew {
 		err = s.prepareFiles()
 	}
@@ -109,7 +107,6 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 		s.db, err = pebble.Open(config.Directory, s.options)
 	}
 	if err != nil {
-		scheduler.Unregister()
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, cmp.Or(s.Err(), err))
 	}
 	return s, nil
@@ -191,24 +188,6 @@ func (s *Store) Close() error {
 	s.mutex.Unlock()
 	s.readers.Wait()
 	return s.db.Close()
-}
-
-// compactionScheduler makes Unregister idempotent. Pebble omits that call if Open fails, which leaks a goroutine and the memtable.
-type compactionScheduler struct {
-	pebble.CompactionScheduler
-	isRegistered bool
-}
-
-func (s *compactionScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
-	s.isRegistered = true
-	s.CompactionScheduler.Register(goroutineCount, db)
-}
-
-func (s *compactionScheduler) Unregister() {
-	if s.isRegistered {
-		s.isRegistered = false
-		s.CompactionScheduler.Unregister()
-	}
 }
 
 type logger struct{ store *Store }
