@@ -57,4 +57,4 @@ No list helps if every present disk is outdated. Such disks notice only that a s
 - After a rebuild without a server, ids that were never saved get 503 in its volumes, until another rebuild or a waiver.
 - A dead server needs an inventory at a rebuild until `smalti admin remove-server` has removed it.
 - A rebuild from one server that missed two moves makes its outdated replica list the newest, since it skips replica ids. A second rebuild with all three real replicas then still needs a waiver,
-  where release 0.3.0 served the files. After the waiver, 200 of 200 saved files were read, and 100 of 100 deleted ones got 404. Preferring the list with the later moves was not built.
+  where release 0.3.0 served the files. After the waiver, 200 of 200 saved files were read, and 100 of 100 deleted ones got 404. The merge now prefers the list with the later moves, if every rebuild since lacked a quorum: no delete can then have been acknowledged under the outdated one.

@@ -102,8 +102,10 @@ type ListFilesResponse struct {
 	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
 	// As in the request. Release 0.3.0 ignores that field, and lists every file.
 	OmitsHeldFiles bool `protobuf:"varint,17,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of ListFiles, unless omits_held_files: the rebuilt volumes with a listed file that has no holder, and may be a failed upload.
+	UndecidedVolumes []uint32 `protobuf:"varint,18,rep,packed,name=undecided_volumes,json=undecidedVolumes,proto3" json:"undecided_volumes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListFilesResponse) Reset() {
@@ -183,6 +185,13 @@ func (x *ListFilesResponse) GetOmitsHeldFiles() bool {
 		return x.OmitsHeldFiles
 	}
 	return false
+}
+
+func (x *ListFilesResponse) GetUndecidedVolumes() []uint32 {
+	if x != nil {
+		return x.UndecidedVolumes
+	}
+	return nil
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -302,7 +311,7 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
 	"collection\x182 \x01(\tH\x00R\n" +
 	"collection\x88\x01\x01B\r\n" +
-	"\v_collection\"\xb5\x02\n" +
+	"\v_collection\"\xe2\x02\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
@@ -311,7 +320,8 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\x11uncertain_volumes\x18\x0e \x03(\rR\x10uncertainVolumes\x12(\n" +
 	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12(\n" +
-	"\x10omits_held_files\x18\x11 \x01(\bR\x0eomitsHeldFiles\"M\n" +
+	"\x10omits_held_files\x18\x11 \x01(\bR\x0eomitsHeldFiles\x12+\n" +
+	"\x11undecided_volumes\x18\x12 \x03(\rR\x10undecidedVolumes\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +

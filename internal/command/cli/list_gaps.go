@@ -35,6 +35,9 @@ func (g listGaps) addPage(page *protocol.ListFilesResponse) {
 	for _, volume := range page.UncertainVolumes {
 		g.addReason(fmt.Sprintf(`Too few replicas of volume %d have confirmed its files; see "smalti status".`, volume))
 	}
+	for _, volume := range page.UndecidedVolumes {
+		g.addReason(fmt.Sprintf(`The rebuilt volume %d has listed files that get 503, and may be failed uploads; see "smalti ls --without-holder".`, volume))
+	}
 	for _, id := range page.DisputedIds {
 		g.addReason(fmt.Sprintf(`The listed file %s is disputed: a diverged history has deleted it. Delete it with "smalti rm", or keep it with "smalti admin accept-loss".`, id))
 	}

@@ -34,6 +34,9 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		if volume.Import != nil {
 			continue // Only its map has the ids of its files.
 		}
+		if !request.OmitsHeldFiles && volume.IsRebuilt() && len(c.state.ListKeysWithoutHolder(volume.ID, 0, 1)) > 0 {
+			response.UndecidedVolumes = append(response.UndecidedVolumes, volume.ID)
+		}
 		if volume.ID != startVolume {
 			startKey = 0
 		}

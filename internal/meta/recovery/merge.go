@@ -2,10 +2,7 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
@@ -85,17 +82,16 @@ type MergedVolume struct {
 // newMergedVolume unites the evidence of the volume with secret. Evidence without a secret counts if isOnlySecret is set, or if it is a member's.
 func newMergedVolume(all []*protocol.Evidence, isPresent func(disk uint64) bool, secret []byte, isOnlySecret bool) *MergedVolume {
 	v := &MergedVolume{pinnedDigests: map[uint32][]byte{}, formerDisks: map[uint64]bool{}}
+	var descriptions []*protocol.Volume
 	for _, evidence := range all {
 		volume := evidence.Volume
 		if !bytes.Equal(volume.GetSecret(), secret) {
 			continue
 		}
-		if v.Volume == nil || cmp.Or(cmp.Compare(volume.NextReplica, v.NextReplica), cmp.Compare(volume.Epoch, v.Epoch)) > 0 {
-			v.Volume = volume
-		}
+		descriptions = append(descriptions, volume)
 		v.disputed.AddAll(bitmap.New(volume.DisputedKeys))
 	}
-	v.Volume = proto.CloneOf(v.Volume)
+	v.Volume = selectDescription(descriptions)
 	for _, replica := range v.Replicas {
 		v.members = append(v.members, &member{VolumeMember: replica, isPresent: isPresent(replica.Disk)})
 		if !isPresent(replica.Disk) {

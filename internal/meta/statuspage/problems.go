@@ -73,7 +73,7 @@ func (o *Overview) findProblems() []string {
 		return address + " (" + o.RefusedServers[address] + ")", true
 	})
 	if o.IsCurrent {
-		problems.addStorageProblems(o.Storage.ClusterStatus)
+		problems.addStorageProblems(o.Storage.ClusterStatus, o.RefusedServers)
 	}
 	problems.addIndexProblems(o.Index)
 	return problems
@@ -90,7 +90,7 @@ func (p *problemList) addWaitingVolumes(waiting map[string][]uint32) {
 	}
 }
 
-func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
+func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus, refusals map[string]string) {
 	type namedDisk struct {
 		*protocol.DiskDetail
 		name string
@@ -108,7 +108,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 		}
 	}
 	addEach(p, "Unreachable volume servers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
-		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0
+		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0 && refusals[server.Location.GetAddress()] == ""
 	})
 	addEach(p, "Volume servers that are cut off from others, and get no uploads", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		return server.Location.GetAddress(), server.IsIsolated

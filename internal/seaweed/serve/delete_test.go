@@ -1,17 +1,22 @@
 package serve
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
 // startOldCluster returns the masters of a cluster that answers every delete with status.
@@ -76,4 +81,32 @@ func TestMissedStateOfRelease030UndoesNoDelete(t *testing.T) {
 		require.ErrorIs(t, service.SettleMissedState(t.Context(), missed), errCutoverMissed)
 		require.True(t, c.settings.IsSuspended)
 	}
+}
+
+// partitionedCluster reaches no metadata node.
+type partitionedCluster struct{ *fakeCluster }
+
+func (partitionedCluster) WaitForBarrier(context.Context) (*metaclient.Barrier, error) {
+	time.Sleep(timeouts.Request)
+	return nil, rpc.Errorf(rpc.Unavailable, "no majority")
+}
+
+func (partitionedCluster) LookupImport(ctx context.Context, _ *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	<-ctx.Done()
+	return nil, rpc.Errorf(rpc.Unavailable, "no majority")
+}
+
+func TestPartitionedServerRefusesADeleteWithinOneSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, c := startService(t, liveEntry)
+		_, err := service.Open(t.Context(), testNeedle, blobapi.Range{})
+		require.NoError(t, err)
+		service.metadata = partitionedCluster{c}
+		cached, _ := service.getCachedVolume(testNeedle.Volume)
+		cached.files = partitionedCluster{c}
+		startTime := time.Now()
+		_, err = service.Delete(t.Context(), testNeedle)
+		require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+		require.Less(t, time.Since(startTime), timeouts.Promised)
+	})
 }

@@ -3,7 +3,9 @@ package serve
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -117,11 +119,12 @@ func (r router) followRoute(ctx context.Context, needle fileid.Needle, attempt f
 		return err
 	}
 	for range maxAttemptCount {
+		startTime := time.Now()
 		isFinal, attemptErr := attempt(current)
 		if isFinal {
 			return attemptErr
 		}
-		next, err := r.lookUp(ctx, needle)
+		next, err := r.lookUpAfter(ctx, needle, startTime, attemptErr)
 		switch {
 		case err != nil:
 			return err
@@ -134,4 +137,14 @@ func (r router) followRoute(ctx context.Context, needle fileid.Needle, attempt f
 		}
 	}
 	return rpc.Errorf(rpc.Unavailable, "the map of volume %d keeps changing", needle.Volume)
+}
+
+// lookUpAfter follows an attempt that began at startTime. After a refusal, both share the timeout of one request.
+func (r router) lookUpAfter(ctx context.Context, needle fileid.Needle, startTime time.Time, attemptErr error) (route, error) {
+	if attemptErr != nil && rpc.CodeOf(attemptErr) == rpc.Unavailable {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(timeouts.Request-time.Since(startTime), timeouts.LastStep))
+		defer cancel()
+	}
+	return r.lookUp(ctx, needle)
 }

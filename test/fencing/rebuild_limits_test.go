@@ -1,0 +1,99 @@
+package fencing
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func TestSecondRebuildFindsTheMovesThatTheFirstMissed(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveBatch(2)
+		time.Sleep(2 * time.Second)
+		outdated := c.powerOff(servers[0])
+		c.sealImmediately(ids[0])
+		for _, source := range servers[1:] {
+			c.moveReplica(ids[0], source, c.startReady(c.newAddress(), newDisk()))
+		}
+		c.expect(http.StatusAccepted, http.MethodDelete, c.listServers()[3], ids[0], "")
+		stopped, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(servers[0].address, outdated...)
+		c.recoverMetadata()
+		c.restartAll(stopped[2:], disks[2:])
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		c.expectEverywhere(http.StatusNotFound, ids[0], "")
+		c.expectEverywhere(http.StatusOK, ids[1], ids[1])
+	})
+}
+
+// expectKnown503 requires that id gets 503 instead of rightStatus.
+func (c *cluster) expectKnown503(title string, rightStatus int, id string) {
+	statuses := c.listStatuses(id, c.listServers()...)
+	require.Contains(c.t, statuses, http.StatusServiceUnavailable)
+	require.Subset(c.t, []int{rightStatus, http.StatusServiceUnavailable}, statuses)
+	knownbug.ExpectFailure(c.t, title, func(t require.TestingT) { require.Equal(t, []int{rightStatus}, statuses) })
+}
+
+func TestRebuildWithoutOneServerServesTheLastUpload(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		c.sleepPastTick()
+		id := c.saveContent(servers[0])
+		_, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers[:2], disks[:2])
+		c.recoverMetadata()
+		time.Sleep(5 * time.Second)
+		listed, err := protocol.ListFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
+		require.NoError(c.t, err)
+		require.Contains(c.t, listed.UndecidedVolumes, c.parseVolume(id))
+		c.expectKnown503("A rebuild can leave files undecided", http.StatusOK, id)
+	})
+}
+
+func TestRebuildDeniesTheFilesOfADroppedVolumeThatNoDiskRemembers(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveContent(servers[0])
+		c.sealAndCompact(id)
+		c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+		time.Sleep(5 * time.Second)
+		c.replaceAllServers()
+		c.saveFiles(1)
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		c.expectKnown503("Deleted files of a dropped volume can get 503", http.StatusNotFound, id)
+		c.declareLoss()
+		c.waitForOnlyStatus(http.StatusNotFound, id)
+	})
+}
+
+func TestRebuildDuringAMigrationToleratesALostDisk(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		early := newEarlyCluster(c, version.Cluster2)
+		c.migrates = true
+		c.startEarlyCluster(early.metadataDisks, early.volumeDisks)
+		time.Sleep(10 * time.Second)
+		c.powerOff(c.listServers()[2])
+		c.wipeMetadataNodes(0, 1, 2)
+		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
+		knownbug.ExpectFailure(c.t, "No rebuild is accepted during a migration without every disk", func(t require.TestingT) { require.Empty(t, plan.Refusal) })
+	})
+}
+
+func TestRebuildFindsAServerThatHasNeverRegistered(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(c.newAddress(), newDisk())
+		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
+		knownbug.ExpectFailure(c.t, "A rebuild can report a running server as absent", func(t require.TestingT) { require.Empty(t, plan.AbsentServers) })
+	})
+}
