@@ -94,22 +94,25 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	canConfirm := s.canConfirm(status.Volume)
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
 	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0
-	switch {
-	case len(waiver.LostReplicas) == len(status.Replicas):
+	switch readState.AcceptLoss(readstate.Loss{
+		IsDeclared: state.HasDeclaredLoss(), CoversAllReplicas: len(waiver.LostReplicas) == len(status.Replicas),
+		HasUnwaivedReplica: len(change.WaivedReplicas) > 0 || hasUnclearedVoters, HasAwaitedReplica: len(awaited) > 0,
+	}) {
+	case readstate.Drop:
 		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL
 		if status.State == metadata.Sealed {
 			change.Action = metadata.VolumeChange_DROP
 		}
-	case !readState.IsWaiting() && len(change.WaivedReplicas) == 0 && !hasUnclearedVoters:
+	case readstate.Unchanged:
 		return waiver, nil
-	case readState <= readstate.Unconfirmed && len(awaited) > 0:
+	case readstate.AwaitReplica:
 		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, fmt.Sprintf(
 			"its disks at %s are not declared lost; start those servers, or run smalti admin recover --declare-loss", strings.Join(awaited, ", "))
 		return waiver, nil
-	case !state.HasDeclaredLoss():
+	case readstate.AwaitDeclaration:
 		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "no loss is declared; run smalti admin recover --declare-loss first"
 		return waiver, nil
-	default:
+	case readstate.Waive:
 		waiver.Action = protocol.VolumeWaiver_WAIVE
 	}
 	return waiver, change
