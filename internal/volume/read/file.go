@@ -129,7 +129,11 @@ func (f *File) closeLocal() {
 
 // WriteThrottled writes the whole file to writer. Unless throttle is nil, it precedes each write.
 func (f *File) WriteThrottled(ctx context.Context, writer io.Writer, throttle storage.Throttle) error {
-	return f.WriteRange(ctx, throttledWriter{ctx, writer, throttle}, 0, f.Info.Size)
+	writer = throttledWriter{ctx, writer, throttle}
+	if f.isBackground && !f.isLocal() {
+		return f.writePipelined(ctx, writer)
+	}
+	return f.WriteRange(ctx, writer, 0, f.Info.Size)
 }
 
 type throttledWriter struct {

@@ -150,7 +150,9 @@ func (r Reader) readCopy(
 	hedgedCtx, cancel := context.WithTimeout(ctx, hedgedCopyTimeout)
 	defer cancel()
 	hedger := &r.service.copyHedger
-	if request.Background {
+	if request.Background && len(clients) > 0 {
+		r.service.sourceLatencies.promoteFastest(clients)
+		defer r.service.sourceLatencies.recordCall(clients[0], time.Now())
 		hedger = &rpc.Hedger{MinDelay: replica.BackgroundHedgeDelay} // An early hedge would read the file on two disks.
 	}
 	response, err := protocol.ReadCopy.WithRecycler(recycler).CallHedged(hedgedCtx, hedger, clients, request)

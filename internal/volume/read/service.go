@@ -34,6 +34,8 @@ type Service struct {
 	offers     offerSet
 	copyHedger rpc.Hedger
 	diskHedges *semaphore.Weighted
+
+	sourceLatencies sourceLatencies
 }
 
 type metrics struct{ remoteReads, hedgedReads prometheus.Counter }
