@@ -79,7 +79,7 @@ func (c *Client) openFile(stream *rangeReader) (*File, error) {
 // tryStreaming requests the range over HTTP without first asking in a frame, if a connection is ready. It
 // returns neither a file nor an error for any outcome that a hedged call, with its retries, handles better.
 func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
-	replicas := orderReplicas(c.locations.get(stream.id.Volume), stream.id)
+	replicas := c.locations.orderReplicas(c.locations.get(stream.id.Volume), stream.id)
 	if len(replicas) == 0 {
 		return nil, nil
 	}
