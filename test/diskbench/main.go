@@ -26,6 +26,7 @@ func main() {
 		Common
 		Raw    rawCommand    `cmd:"" help:"Write and sync plain files."`
 		Append appendCommand `cmd:"" help:"Store files in the replicas of several disks."`
+		Site   siteCommand   `cmd:"" help:"Store photos on one disk beside cold reads, both at random times."`
 		Read   readCommand   `cmd:"" help:"Read random files with a cold page cache."`
 	}
 	command := kong.Parse(&arguments)

@@ -24,13 +24,14 @@ import (
 
 // Layout are the flags that describe the disks.
 type Layout struct {
-	Disks     int  `default:"48" help:"Directories that each stand for the disk of a server."`
-	Replicas  int  `default:"1" help:"Replicas in use on each disk."`
-	Size      int  `default:"4096" help:"Bytes per file."`
-	MaxSize   int  `help:"Draw sizes log-uniformly between --size and this."`
-	NoJournal bool `help:"Sync every batch in its own replica."`
-	Direct    bool `help:"Write large files with direct I/O."`
-	Workers   int  `default:"1024" help:"Concurrent operations of a closed loop."`
+	Disks      int    `default:"48" help:"Directories that each stand for the disk of a server."`
+	Replicas   int    `default:"1" help:"Replicas in use on each disk."`
+	Size       int    `default:"4096" help:"Bytes per file."`
+	MaxSize    int    `help:"Draw sizes log-uniformly between --size and this."`
+	NoJournal  bool   `help:"Sync every batch in its own replica."`
+	Direct     bool   `help:"Write large files with direct I/O."`
+	JournalDir string `type:"existingdir" help:"Directory for external journals."`
+	Workers    int    `default:"1024" help:"Concurrent operations of a closed loop."`
 }
 
 // store is a set of open disks. File i has key i/n in replica i%n of its n replicas.
@@ -49,6 +50,9 @@ func (l *Layout) openStore(directory string) (*store, error) {
 	s := &store{minSize: l.Size, maxSize: max(l.Size, l.MaxSize)}
 	s.content = make([]byte, s.maxSize+contentOffsetCount)
 	options := storage.Options{DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct}
+	if l.JournalDir != "" {
+		options.ExternalJournal = &storage.ExternalJournal{Directory: l.JournalDir, IsPermitted: func() bool { return true }}
+	}
 	rand.Read(s.content)
 	for i := range l.Disks {
 		options.Directory = filepath.Join(directory, strconv.Itoa(i))

@@ -74,6 +74,8 @@ type batch struct {
 	fileCount  int
 	needsSync  bool
 	isDirect   bool
+	// isJournaled keeps the write in the page cache, so that it does not wait for the device.
+	isJournaled bool
 
 	segment    *segment
 	start, end location
@@ -90,7 +92,7 @@ func (b *batch) write() {
 		b.deferTombstones()
 		return
 	}
-	b.isDirect = b.needsDirectWrite()
+	b.isDirect = !b.isJournaled && b.needsDirectWrite()
 	b.stageTombstones(b.tombstones)
 	for _, q := range b.requests {
 		q.err = b.stage(q)

@@ -36,7 +36,7 @@ func (c *commitCycle) run(disk *Disk) {
 		batches := c.takeReady()
 		runConcurrently(batches, func(b *batch) {
 			b.takeRequests()
-			if b.measureForJournal() > 0 {
+			if b.measureForJournal(disk.journal.getLayout()) > 0 {
 				disk.journal.countBatch()
 			}
 			b.write()

@@ -37,6 +37,9 @@ const (
 type Options struct {
 	// inspectReplica, unless nil, is called before the recovery of each replica that has any file.
 	inspectReplica func(*ReplicaStore)
+	// externalFS is FS without Guard, and so is externalSource by default. They reach external journals.
+	externalFS     vfs.FS
+	externalSource vfs.Source
 
 	// FS defaults to the operating system's.
 	FS vfs.FS
@@ -59,6 +62,10 @@ type Options struct {
 	// endurance. It is off because it multiplies the syncs, and so the latency,
 	// by the number of replicas being written (journal/group-commit.md).
 	DisableJournal bool
+	// ExternalJournal, unless it is nil, commits uploads on flash, from which a hard disk saves most of its
+	// seeks. It is off because it needs a device that endures every uploaded byte. Turn it on
+	// for hard disks without a protected write cache (journal/external-journal.md).
+	ExternalJournal *ExternalJournal
 	// DirectLargeFiles writes files of over 256 KiB with direct I/O even while the disk has no
 	// backlog. That saves 0.5 ms of CPU for each MiB, and leaves the page cache to files that are
 	// read. It is off because the first read of a new file then waits for the disk
@@ -111,6 +118,7 @@ func OpenDisk(options Options) (*Disk, error) {
 	if options.FS == nil {
 		options.FS = vfs.OS{}
 	}
+	options.externalFS, options.externalSource = options.FS, cmp.Or[vfs.Source](options.externalSource, options.FS)
 	if options.Guard == nil {
 		options.Guard = diskguard.New(options.FS, options.Directory)
 	}
@@ -140,6 +148,9 @@ func OpenDisk(options Options) (*Disk, error) {
 	}
 	for _, replica := range d.replicas {
 		replica.retryCheckpoint()
+	}
+	if options.ExternalJournal != nil && len(d.retainedJournals) == 0 {
+		d.removeExternalRings(options.ExternalJournal.Directory)
 	}
 	for _, name := range d.retainedJournals {
 		d.salvageJournal(name, minSalvageDelay)
@@ -220,10 +231,10 @@ func (d *Disk) load() (err error) {
 	return system.SyncDir(directory)
 }
 
-// isTemporaryFile recognizes what a crash leaves of the replacement of an index or of the identity.
+// isTemporaryFile recognizes what a crash leaves of the replacement of an index, the identity or a journal link.
 func isTemporaryFile(name string) bool {
 	finalName, isTemporary := strings.CutSuffix(name, vfs.TemporarySuffix)
-	return isTemporary && (strings.HasSuffix(finalName, indexSuffix) || finalName == identityFileName || finalName == identityCopyName)
+	return isTemporary && (strings.HasSuffix(finalName, indexSuffix) || slices.Contains([]string{identityFileName, identityCopyName, journalFileName}, finalName))
 }
 
 func formatSegmentName(id ReplicaID, segment uint32, suffix string) string {

@@ -15,15 +15,13 @@ import (
 const (
 	// maxJournaledLength is where writing a batch twice costs the device as
 	// much as a sync of its own.
-	maxJournaledLength = 128 << 10
-	// The journal is opened when a disk has this many small batches in one
-	// period, and is removed after a period with less than half as many.
+	maxJournaledLength   = 128 << 10
 	minJournalBatchCount = 100
 	journalPeriod        = time.Second
 	// minJournalFreeBytes keeps the journal off a disk that needs its space.
 	minJournalFreeBytes = 8 * journalSize
-	// writebackLength is the mean length of a piece of writeback.
-	writebackLength = 256 << 10
+	// externalRetryDelay follows a failure to open an external journal.
+	externalRetryDelay = time.Minute
 )
 
 // journal makes the small batches of all replicas of a disk durable with one
@@ -45,11 +43,12 @@ type journal struct {
 	ready   []*batch
 	running bool // of run
 	// isBusy is set from the decision to open a ring until its file is removed.
-	isBusy      bool
-	closed      bool
-	batchCount  int
-	periodStart time.Time
-	timer       *time.Timer
+	isBusy          bool
+	closed          bool
+	batchCount      int
+	idlePeriodCount int
+	periodStart     time.Time
+	timer           *time.Timer
 
 	cycles sync.WaitGroup // run
 	tasks  sync.WaitGroup // opening and removing the ring
@@ -57,7 +56,7 @@ type journal struct {
 
 // measureForJournal returns an upper bound on the batch's journal entry, or 0 if
 // the batch must sync its log.
-func (b *batch) measureForJournal() int {
+func (b *batch) measureForJournal(layout *ringLayout) int {
 	length := journalEntryHeaderSize + int(computeTombstoneBytes(len(b.tombstones)))
 	for _, q := range b.requests {
 		if q.operation != operationStore {
@@ -66,10 +65,18 @@ func (b *batch) measureForJournal() int {
 		length += q.header.recordLength()
 	}
 	// Recovery does not create segments, so the segment's name must be durable.
-	if len(b.requests) == 0 || length > maxJournaledLength || !b.replica.disk.isDirectorySynced(b.replica.creationNumber) {
+	if len(b.requests) == 0 || length > layout.maxBatchLength || !b.replica.disk.isDirectorySynced(b.replica.creationNumber) {
 		return 0
 	}
 	return length
+}
+
+// getLayout returns the layout of the next ring.
+func (j *journal) getLayout() *ringLayout {
+	if external := j.disk.options.ExternalJournal; external != nil && external.IsPermitted() {
+		return externalLayout
+	}
+	return localLayout
 }
 
 // countBatch notes a batch that the journal could have taken, and opens the journal if those are frequent.
@@ -84,16 +91,23 @@ func (j *journal) countBatch() {
 		j.periodStart, j.batchCount = now, 0
 	}
 	j.batchCount++
-	if j.batchCount == minJournalBatchCount {
+	if j.batchCount == j.getLayout().minBatchCount {
 		j.isBusy = true
 		j.tasks.Go(j.open)
 	}
 }
 
 func (j *journal) open() {
-	opened, err := createRing(j.disk)
+	layout := j.getLayout()
+	opened, err := createRing(j.disk, layout)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if err != nil && layout == externalLayout && !errors.Is(err, ErrNoSpace) {
+		j.disk.options.Logger.Warn("cannot open the external journal", "retry_delay", externalRetryDelay, "error", err)
+		j.disk.options.Metrics.journalFaults.Inc()
+		j.isBusy, j.periodStart = false, time.Now().Add(externalRetryDelay)
+		return
+	}
 	if err != nil {
 		// Only after a lack of space or descriptors is it tried again.
 		if j.isBusy = !errors.Is(err, ErrNoSpace) && vfs.ClassifyError(err) != vfs.ClassShortage; j.isBusy {
@@ -101,7 +115,7 @@ func (j *journal) open() {
 		}
 		return
 	}
-	j.ring, j.batchCount, j.isRingExpired = opened, 0, false
+	j.ring, j.batchCount, j.idlePeriodCount, j.isRingExpired = opened, 0, 0, false
 	j.timer = j.disk.tasks.AfterFunc(journalPeriod, j.endPeriod)
 }
 
@@ -113,7 +127,10 @@ func (j *journal) endPeriod() {
 	if j.closed {
 		return
 	}
-	if j.batchCount >= minJournalBatchCount/2 && hasSpace && !j.isRingExpired {
+	if j.idlePeriodCount++; j.batchCount >= j.ring.layout.minBatchCount/2 {
+		j.idlePeriodCount = 0
+	}
+	if j.idlePeriodCount < j.ring.layout.maxIdlePeriodCount && hasSpace && !j.isRingExpired && j.ring.file.isWritable() {
 		j.batchCount = 0
 		j.timer.Reset(journalPeriod)
 		return
@@ -181,19 +198,24 @@ func (j *journal) run(current *ring) {
 		batches = batches[:0]
 		for _, b := range ready {
 			b.takeRequests()
-			if length := b.measureForJournal(); length == 0 || !current.makeRoom(length) {
+			if length := b.measureForJournal(current.layout); length == 0 || !current.makeRoom(length) {
 				j.disk.cycle.enqueue(b)
 				continue
 			}
+			b.isJournaled = true
 			b.write()
 			if b.needsSync && b.writeErr == nil {
 				current.addEntry(b)
-				b.startWriteback()
+				b.startWriteback(current.layout.writebackLength)
 			}
 			batches = append(batches, b)
 		}
 		clear(ready) // j.ready reuses the array, which must not keep the batches.
 		err := current.commitFrame()
+		if errors.Is(err, errExternalJournal) {
+			runConcurrently(batches, (*batch).commitInLog)
+			continue
+		}
 		for _, b := range batches {
 			b.replica.committer.finishBatch(b, err)
 		}
@@ -209,7 +231,7 @@ type writeback struct {
 	isRunning               atomic.Bool
 }
 
-func (b *batch) startWriteback() {
+func (b *batch) startWriteback(writebackLength int64) {
 	file, w, end := &b.segment.records, &b.segment.writeback, alignDown(b.start.offset()+b.length)
 	if end < w.nextStart || !w.isRunning.CompareAndSwap(false, true) {
 		return

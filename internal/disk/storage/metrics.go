@@ -11,6 +11,7 @@ type Metrics struct {
 	appendedFiles  prometheus.Counter
 	writtenBytes   prometheus.Counter
 	journaledBytes prometheus.Counter
+	journalFaults  prometheus.Counter
 	queuedBytes    prometheus.Gauge
 	corruptReads   prometheus.Counter
 	rebuiltIndexes prometheus.Counter
@@ -34,6 +35,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		appendedFiles:  newCounter("smalti_storage_appended_files_total", "Files made durable by uploads, repair and compaction."),
 		writtenBytes:   newCounter("smalti_storage_written_bytes_total", "Bytes appended to segment files."),
 		journaledBytes: newCounter("smalti_storage_journaled_bytes_total", "Bytes written to the journals of disks, in addition."),
+		journalFaults:  newCounter("smalti_storage_journal_faults_total", "Failures and stalls of the external journal, after which a disk synced its own files."),
 		queuedBytes:    newGauge("smalti_storage_queued_bytes", "Bytes of appends that wait for their fdatasync."),
 		corruptReads:   newCounter("smalti_storage_corrupt_reads_total", "Reads that found a corrupt copy."),
 		rebuiltIndexes: newCounter("smalti_storage_rebuilt_indexes_total", "Damaged indexes that were rebuilt from the log."),

@@ -27,7 +27,7 @@ func OpenDiskReadOnly(source vfs.Source, directory, clusterID string, logger *sl
 	if idErr != nil {
 		id, idErr = readIdentity(overlay, filepath.Join(directory, identityCopyName))
 	}
-	options := Options{FS: overlay, Directory: directory, ClusterID: cmp.Or(clusterID, id.ClusterID), Logger: logger, DisableJournal: true}
+	options := Options{FS: overlay, Directory: directory, ClusterID: cmp.Or(clusterID, id.ClusterID), Logger: logger, DisableJournal: true, externalSource: source}
 	if idErr != nil {
 		if clusterID == "" {
 			return nil, nil, fmt.Errorf("%s: %w: %w", directory, ErrClusterIDNeeded, idErr)

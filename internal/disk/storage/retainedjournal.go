@@ -62,7 +62,11 @@ func isResourceError(err error) bool {
 
 // appendRetainedFiles stores the files of the journal at path whose keys have no entry, and removes it.
 func (d *Disk) appendRetainedFiles(path string) error {
-	content, err := vfs.ReadFile(d.options.FS, path)
+	stored, err := vfs.ReadFile(d.options.FS, path)
+	if err != nil {
+		return err
+	}
+	content, err := d.followJournalLink(path, stored)
 	if err != nil {
 		return err
 	}
@@ -82,7 +86,10 @@ func (d *Disk) appendRetainedFiles(path string) error {
 	if err != nil {
 		return err
 	}
-	return d.options.FS.Remove(path)
+	if err := d.options.FS.Remove(path); err != nil || !isJournalLink(stored) || d.options.ExternalJournal == nil {
+		return err
+	}
+	return d.removeUnlinkedRing(string(stored))
 }
 
 // salvageEntries appends the files of entries whose keys have no entry. If that fails, it keeps them for OpenJournaledFile.

@@ -28,8 +28,6 @@ import (
 const (
 	journalFileName        = "journal"
 	journalSize            = 8 << 20
-	journalHalfSize        = journalSize / 2
-	maxFrameLength         = 512 << 10
 	frameHeaderSize        = 12
 	journalEntryHeaderSize = 20
 )
@@ -42,12 +40,14 @@ type journalEntry struct {
 
 // ring is the open journal file. It belongs to journal.run.
 type ring struct {
-	disk *Disk
-	file *cachedFile
+	disk   *Disk
+	layout *ringLayout
+	file   ringFile
 	// frame is being filled, and will be written at offset. It is nil while it has no entry, so an idle journal keeps no memory.
-	frame  []byte
-	offset int64
-	half   int64
+	frame       []byte
+	frameBuffer *[]byte
+	offset      int64
+	half        int64
 	// replicas have entries in the current half.
 	replicas map[*ReplicaStore]struct{}
 
@@ -57,32 +57,18 @@ type ring struct {
 	reclaiming       sync.WaitGroup
 }
 
-var framePool = sync.Pool{New: func() any { return (*[maxFrameLength]byte)(vfs.AllocateAligned(maxFrameLength)) }}
-
-func createRing(d *Disk) (*ring, error) {
+func createRing(d *Disk, layout *ringLayout) (r *ring, err error) {
 	if d.GetSpace().FreeBytes < minJournalFreeBytes {
 		return nil, ErrNoSpace
 	}
-	r := &ring{disk: d, file: d.newCachedFile(journalFileName), replicas: map[*ReplicaStore]struct{}{}}
-	r.file.flags = vfs.Direct
-	// Disks that share a device and have equal load then reclaim at different times.
-	r.offset = alignDown(rand.Int64N(journalHalfSize))
-	d.space.adjust(journalSize)
-	err := r.file.create()
-	if err == nil {
-		// The first lap then cannot run out of space.
-		err = r.file.use(func(file vfs.File) error { return file.Allocate(0, journalSize) })
+	// Disks that share a device and have equal load reclaim at different times, because of the random offset.
+	r = &ring{disk: d, layout: layout, replicas: map[*ReplicaStore]struct{}{}, offset: alignDown(rand.Int64N(layout.size / 2))}
+	if layout == externalLayout {
+		r.file, err = createExternalRingFile(d)
+	} else {
+		r.file, err = createLocalRingFile(d)
 	}
-	if isOutOfSpace(err) {
-		err = ErrNoSpace
-	}
-	if err == nil {
-		err = d.syncDirectory(d.createdCount.Add(1))
-	}
-	if err != nil {
-		return nil, errors.Join(err, r.remove())
-	}
-	return r, nil
+	return r, err
 }
 
 // remove syncs the logs that have entries, and then removes the file. If the
@@ -93,24 +79,23 @@ func (r *ring) remove() error {
 		r.file.close()
 		return err
 	}
-	r.disk.space.adjust(-journalSize)
 	return r.file.remove()
 }
 
 // makeRoom reports whether the frame can take an entry of the given length.
 func (r *ring) makeRoom(length int) bool {
 	frameLength := int64(max(len(r.frame), frameHeaderSize) + length)
-	if frameLength > maxFrameLength {
+	if frameLength > int64(r.layout.maxFrameLength) || !r.file.isWritable() {
 		return false
 	}
-	if r.offset+frameLength <= (r.half+1)*journalHalfSize {
+	if r.offset+frameLength <= (r.half+1)*r.layout.size/2 {
 		return true
 	}
 	if len(r.frame) > frameHeaderSize || r.isOtherHalfInUse.Load() {
 		return false
 	}
 	r.half ^= 1
-	r.offset = r.half * journalHalfSize
+	r.offset = r.half * r.layout.size / 2
 	r.otherReplicas, r.replicas = r.replicas, map[*ReplicaStore]struct{}{}
 	r.isOtherHalfInUse.Store(true)
 	r.reclaiming.Go(func() { r.isOtherHalfInUse.Store(syncLogs(r.otherReplicas) != nil) })
@@ -120,7 +105,8 @@ func (r *ring) makeRoom(length int) bool {
 // addEntry copies the records of a written batch to the frame.
 func (r *ring) addEntry(b *batch) {
 	if r.frame == nil {
-		r.frame = framePool.Get().(*[maxFrameLength]byte)[:frameHeaderSize]
+		r.frameBuffer = r.layout.getFrameBuffer()
+		r.frame = (*r.frameBuffer)[:frameHeaderSize]
 	}
 	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Volume)
 	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Replica)
@@ -146,24 +132,23 @@ func (r *ring) commitFrame() error {
 	binary.LittleEndian.PutUint32(r.frame[4:], crc32.Checksum(r.frame[8:], castagnoli))
 	padded := r.frame[:alignUp(int64(len(r.frame)))]
 	clear(padded[len(r.frame):])
-	err := r.file.writeAt(r.offset, padded)
-	if err == nil {
-		if err = r.file.sync(); err != nil {
-			err = r.disk.fail(err) // Recovery would repeat the frame, so its keys must not be used until then.
-		}
-	}
+	buffer := r.frameBuffer
+	err := r.file.writeFrame(r.offset, padded, func() { r.layout.frames.Put(buffer) })
 	r.disk.options.Metrics.journaledBytes.Add(float64(len(padded)))
-	framePool.Put((*[maxFrameLength]byte)(r.frame[:maxFrameLength]))
-	r.frame, r.offset = nil, r.offset+int64(len(padded))
+	r.frame, r.frameBuffer, r.offset = nil, nil, r.offset+int64(len(padded))
 	return err
 }
 
 // readEntries returns the entries of the journal file by replica, or nil if there is no such file.
 // With an ErrUnreadable, it returns the entries of the readable frames.
 func (j *journal) readEntries() (map[ReplicaID][]journalEntry, error) {
-	content, err := j.disk.Guard().ReadFile(filepath.Join(j.disk.options.Directory, journalFileName))
+	path := filepath.Join(j.disk.options.Directory, journalFileName)
+	content, err := j.disk.Guard().ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	}
+	if err == nil {
+		content, err = j.disk.followJournalLink(path, content)
 	}
 	return j.disk.parseJournal(content), err
 }

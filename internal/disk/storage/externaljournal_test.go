@@ -1,0 +1,180 @@
+package storage
+
+import (
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+)
+
+const (
+	testFlashDirectory = "/flash"
+	testPhotoSize      = 2*maxJournaledLength + 1
+)
+
+// makeExternalOptions also shrinks the ring to a few photos, for the rest of the test.
+func makeExternalOptions(t *testing.T, system vfs.FS) Options {
+	previous := externalLayout
+	t.Cleanup(func() { externalLayout = previous })
+	if previous.size != 2<<20 {
+		externalLayout = &ringLayout{size: 2 << 20, maxFrameLength: 1 << 20, maxBatchLength: 900 << 10, writebackLength: 1 << 20, minBatchCount: 2, maxIdlePeriodCount: 3}
+	}
+	require.NoError(t, system.MkdirAll(testFlashDirectory))
+	options := makeOptions(system)
+	options.ExternalJournal = &ExternalJournal{Directory: testFlashDirectory, IsPermitted: func() bool { return true }}
+	return options
+}
+
+func storePhotos(t *testing.T, r *ReplicaStore, files map[uint32][]byte, count int) {
+	for range count {
+		key := uint32(len(files))
+		files[key] = mustStore(t, r, key, testPhotoSize)
+		synctest.Wait()
+	}
+}
+
+func listExternalRings(system vfs.FS) []string {
+	names, _ := system.ReadDir(testFlashDirectory)
+	return names
+}
+
+func TestExternalJournalKeepsFilesThroughACrashAtEverySync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type crash struct {
+			system    *vfs.Memory
+			fileCount int64
+		}
+		var mutex sync.Mutex
+		var crashes []crash
+		var fileCount, logSyncCount atomic.Int64
+		memory := vfs.NewMemory(1)
+		r := openReplicaWith(t, makeExternalOptions(t, memory))
+		memory.SetHook(func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationSync || operation == vfs.OperationSyncDir {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, mode := range []vfs.CrashMode{vfs.DropUnsynced, vfs.TearUnsynced} {
+					crashes = append(crashes, crash{fileCount: fileCount.Load(), system: crashClone(memory, mode)})
+				}
+				if strings.HasSuffix(name, segmentSuffix) {
+					logSyncCount.Add(1)
+				}
+			}
+			return nil
+		})
+		files := map[uint32][]byte{}
+		for range 14 {
+			storePhotos(t, r, files, 1)
+			fileCount.Add(1)
+		}
+		require.LessOrEqual(t, logSyncCount.Load(), int64(7))
+		time.Sleep(5 * journalPeriod)
+		require.False(t, hasJournal(memory))
+		require.Empty(t, listExternalRings(memory))
+		require.NoError(t, memory.SyncDir(testFlashDirectory))
+		memory.SetHook(nil)
+
+		for _, crash := range crashes {
+			recovered := openReplicaWith(t, makeExternalOptions(t, crash.system))
+			for key := range uint32(crash.fileCount) {
+				require.NoError(t, checkFile(recovered, key, files[key]))
+			}
+			require.Empty(t, listExternalRings(crash.system))
+		}
+	})
+}
+
+func TestDiskNeedsItsExternalJournalAfterACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		storePhotos(t, openReplicaWith(t, makeExternalOptions(t, memory)), files, 3)
+		requireFiles(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), files) // Without the setting.
+
+		crashed := crashClone(memory, vfs.DropUnsynced)
+		readOnly, _, err := OpenDiskReadOnly(crashed, testDirectory, "", slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		requireFiles(t, readOnly.ListReplicas()[0], files)
+		require.NoError(t, readOnly.Close())
+
+		ringPath := testFlashDirectory + "/" + listExternalRings(crashed)[0]
+		editFile(t, crashed, ringPath, func(content []byte) []byte { return content[:vfs.PageSize] })
+		for range 2 {
+			_, err = OpenDisk(makeExternalOptions(t, crashed))
+			require.ErrorContains(t, err, ringPath)
+			require.ErrorContains(t, err, "remove "+testJournalPath)
+			_ = crashed.Remove(ringPath)
+		}
+		require.NoError(t, crashed.Remove(testJournalPath))
+		recovered := openReplica(t, crashed)
+		require.NoError(t, checkFile(recovered, 1, files[1]))
+		requireReadError(t, recovered, 2, ErrNotFound)
+	})
+}
+
+func TestFaultOfTheExternalJournalFailsNoUpload(t *testing.T) {
+	for _, operation := range []vfs.Operation{vfs.OperationOpen, vfs.OperationWrite, vfs.OperationSync} {
+		for _, isHang := range []bool{false, true} {
+			for _, earlierCount := range []int{0, 3} {
+				synctest.Test(t, func(t *testing.T) {
+					memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+					r := openReplicaWith(t, makeExternalOptions(t, memory))
+					storePhotos(t, r, files, earlierCount)
+					memory.SetHook(func(current vfs.Operation, name string) error {
+						if current != operation || !strings.HasPrefix(name, testFlashDirectory) {
+							return nil
+						} else if isHang {
+							<-t.Context().Done()
+						}
+						return syscall.EIO
+					})
+					startTime := time.Now()
+					storePhotos(t, r, files, 4)
+					require.LessOrEqual(t, time.Since(startTime), externalWriteTimeout)
+					require.NoError(t, r.Disk().Err())
+					requireFiles(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), files)
+				})
+			}
+		}
+	}
+}
+
+// Otherwise the disk would depend on a failed device for as long as it is busy.
+func TestDiskStopsDependingOnAFailedExternalJournal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		r := openReplicaWith(t, makeExternalOptions(t, memory))
+		storePhotos(t, r, files, 3)
+		memory.SetHook(func(_ vfs.Operation, name string) error {
+			return map[bool]error{true: syscall.EIO}[strings.HasPrefix(name, testFlashDirectory)]
+		})
+		for range 3 {
+			storePhotos(t, r, files, 2)
+			time.Sleep(journalPeriod / 2)
+		}
+		require.False(t, hasJournal(crashClone(memory, vfs.DropUnsynced)))
+
+		memory.SetHook(nil)
+		time.Sleep(2 * externalRetryDelay)
+		storePhotos(t, r, files, 3)
+		require.True(t, hasJournal(memory))
+		require.Len(t, listExternalRings(memory), 1)
+	})
+}
+
+func TestExternalJournalWaitsForItsPermission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMemory(1)
+		options := makeExternalOptions(t, memory)
+		options.ExternalJournal.IsPermitted = func() bool { return false }
+		storePhotos(t, openReplicaWith(t, options), map[uint32][]byte{}, 4)
+		require.False(t, hasJournal(memory))
+	})
+}
