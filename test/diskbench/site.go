@@ -23,10 +23,12 @@ type siteCommand struct {
 	ReadRate   float64       `default:"80" help:"Cold reads of 100 KiB per second."`
 	Warmup     time.Duration `default:"3s" help:"Load before the measurement."`
 	JournalDir string        `type:"existingdir" help:"Directory for an external journal."`
+	Direct     bool          `help:"Write photos with direct I/O."`
+	Prewrite   int64         `help:"Append over zeros, of which this many bytes are written before the load, and the others during it."`
 	SeekDisk   string        `help:"File of experiments/seek-disk whose counters to report."`
 }
 
-func (c *siteCommand) Run(common *Common) error {
+func (c *siteCommand) Run(common *Common) (err error) {
 	coldPath := filepath.Join(common.Directory, "cold")
 	if err := vfs.WriteFileAtomic(vfs.OS{}, coldPath, make([]byte, coldFileSize)); err != nil {
 		return err
@@ -36,9 +38,16 @@ func (c *siteCommand) Run(common *Common) error {
 		return err
 	}
 	defer coldFile.Close()
-	s, err := (&Layout{Disks: 1, Replicas: 1, Size: 220_000, MaxSize: 8_000_000, JournalDir: c.JournalDir}).openStore(common.Directory)
+	s, err := (&Layout{Disks: 1, Replicas: 1, Size: 220_000, MaxSize: 8_000_000, JournalDir: c.JournalDir, Direct: c.Direct}).openStore(common.Directory)
 	if err != nil {
 		return err
+	}
+	if c.Prewrite > 0 {
+		stop, startErr := startPrewriting(s.replicas[0], c.Prewrite)
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, stop()) }()
 	}
 	runLoad := func(duration time.Duration) (photos, reads *measurement) {
 		var loads sync.WaitGroup

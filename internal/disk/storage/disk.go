@@ -150,7 +150,7 @@ func OpenDisk(options Options) (*Disk, error) {
 		replica.retryCheckpoint()
 	}
 	if options.ExternalJournal != nil && len(d.retainedJournals) == 0 {
-		d.removeExternalRings(options.ExternalJournal.Directory)
+		d.removeExternalRings(options.ExternalJournal.Directory, "")
 	}
 	for _, name := range d.retainedJournals {
 		d.salvageJournal(name, minSalvageDelay)

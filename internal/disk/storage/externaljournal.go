@@ -56,7 +56,6 @@ func (d *Disk) getExternalRingPrefix() string { return fmt.Sprintf("%016x-", d.I
 
 func createExternalRingFile(d *Disk) (ringFile, error) {
 	directory := d.options.ExternalJournal.Directory
-	d.removeExternalRings(directory)
 	f := &externalRingFile{disk: d, path: filepath.Join(directory, d.getExternalRingPrefix()+rand.Text()+externalRingSuffix)}
 	var err error
 	if f.file, err = d.options.externalFS.OpenFile(f.path, os.O_CREATE|os.O_EXCL|vfs.Direct); err != nil {
@@ -68,6 +67,7 @@ func createExternalRingFile(d *Disk) (ringFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.remove())
 	}
+	d.removeExternalRings(directory, f.path)
 	return f, nil
 }
 
@@ -141,12 +141,12 @@ func (d *Disk) followJournalLink(path string, content []byte) ([]byte, error) {
 	return ring, nil
 }
 
-// removeExternalRings requires that the disk durably has no link. A failure only keeps their space in use.
-func (d *Disk) removeExternalRings(directory string) {
+// removeExternalRings removes the disk's rings, except that at linkedPath, the content of its durable link. A failure only keeps their space in use.
+func (d *Disk) removeExternalRings(directory, linkedPath string) {
 	names, err := d.options.externalFS.ReadDir(directory)
 	for _, name := range names {
-		if strings.HasPrefix(name, d.getExternalRingPrefix()) && strings.HasSuffix(name, externalRingSuffix) {
-			err = errors.Join(err, d.options.externalFS.Remove(filepath.Join(directory, name)))
+		if path := filepath.Join(directory, name); path != linkedPath && strings.HasPrefix(name, d.getExternalRingPrefix()) && strings.HasSuffix(name, externalRingSuffix) {
+			err = errors.Join(err, d.options.externalFS.Remove(path))
 		}
 	}
 	if err != nil {
