@@ -37,7 +37,7 @@ const (
 type httpDriver struct {
 	httpOptions
 	config client.Config
-	hosts  sync.Map // Address to *fasthttp.HostClient.
+	hosts  sync.Map // Address to *hostPool.
 	// substitutes[i] is the index of the node that takes the requests of node i.
 	substitutes []atomic.Int32
 }
@@ -60,24 +60,17 @@ func newHTTPDriver(config client.Config, options httpOptions) *httpDriver {
 
 func (d *httpDriver) Close() error {
 	for _, host := range d.hosts.Range {
-		host.(*fasthttp.HostClient).CloseIdleConnections()
+		host.(*hostPool).CloseIdleConnections()
 	}
 	return nil
 }
 
-func (d *httpDriver) getHost(address string) *fasthttp.HostClient {
+func (d *httpDriver) getHost(address string) *hostPool {
 	host, found := d.hosts.Load(address)
 	if !found {
-		host, _ = d.hosts.LoadOrStore(address, &fasthttp.HostClient{
-			Addr: address, IsTLS: d.config.TLS != nil, TLSConfig: d.config.TLS,
-			MaxConns: d.maxConnections, MaxConnWaitTimeout: time.Hour, // Or until the request's deadline.
-			ConnPoolStrategy: fasthttp.LIFO, MaxIdemponentCallAttempts: 1,
-			ReadBufferSize: 16 << 10, WriteBufferSize: 32 << 10,
-			StreamResponseBody: true, MaxResponseBodySize: maxBufferedBody,
-			DisablePathNormalizing: true, NoDefaultUserAgentHeader: true,
-		})
+		host, _ = d.hosts.LoadOrStore(address, newHostPool(address, d.config.TLS, d.maxConnections))
 	}
-	return host.(*fasthttp.HostClient)
+	return host.(*hostPool)
 }
 
 // exchange is one HTTP request.
@@ -89,6 +82,11 @@ type exchange struct {
 }
 
 func (d *httpDriver) send(ctx context.Context, e exchange) error {
+	host := d.getHost(e.address)
+	if err := host.acquireSlot(ctx); err != nil {
+		return fmt.Errorf("%s %s%s: %w", e.method, e.address, e.path, err)
+	}
+	defer host.slots.Release(1)
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -108,7 +106,7 @@ func (d *httpDriver) send(ctx context.Context, e exchange) error {
 	if e.timeout > 0 {
 		deadline = time.Now().Add(e.timeout)
 	}
-	if err := d.getHost(e.address).DoDeadline(request, response, deadline); err != nil {
+	if err := host.DoDeadline(request, response, deadline); err != nil {
 		return fmt.Errorf("%s %s%s: %w", e.method, e.address, e.path, err)
 	}
 	switch status := response.StatusCode(); {

@@ -99,7 +99,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.deleteLimiter = admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
 	s.reclaimer = reclaim.New(s.manager, s.deletes)
 	s.replicator = upload.New(upload.Config{
-		Manager: s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
+		SlowRequests: environment.RPC.SlowRequests,
+		Manager:      s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
 		Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
