@@ -5,9 +5,11 @@ import (
 	"context"
 	"io"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -61,25 +63,30 @@ func (c *Client) GetRange(ctx context.Context, id string, offset, length int64) 
 }
 
 func (c *Client) openFile(stream *rangeReader) (*File, error) {
+	// The key of routingID picks the replica, which a hot file would saturate. Ranges are spread by their stripes.
+	routingID := stream.id
+	if stream.isWholeFile() && c.locations.hotFiles.recordRequest(stream.id) {
+		routingID = fileid.ID{Volume: stream.id.Volume, BaseKey: rand.Uint32N(1 << 16)}
+	}
 	if c.config.HTTPOnly && stream.isWholeFile() {
 		file := &File{ReadCloser: stream}
-		return file, c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+		return file, c.callOverHTTP(stream.ctx, routingID, func(replica *rpc.Client) (err error) {
 			file.FileInfo, err = stream.open(replica)
 			return err
 		})
 	}
 	if stream.end-stream.offset > maxFramedLength && c.readSizes.isLargeLikely() {
-		if file, err := c.tryStreaming(stream); file != nil || err != nil {
+		if file, err := c.tryStreaming(stream, routingID); file != nil || err != nil {
 			return file, err
 		}
 	}
-	return c.getInline(stream)
+	return c.getInline(stream, routingID)
 }
 
 // tryStreaming requests the range over HTTP without first asking in a frame, if a connection is ready. It
 // returns neither a file nor an error for any outcome that a hedged call, with its retries, handles better.
-func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
-	replicas := c.locations.orderReplicas(c.locations.get(stream.id.Volume), stream.id)
+func (c *Client) tryStreaming(stream *rangeReader, routingID fileid.ID) (*File, error) {
+	replicas := orderReplicas(c.locations.get(stream.id.Volume), routingID)
 	if len(replicas) == 0 {
 		return nil, nil
 	}
@@ -103,12 +110,12 @@ func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
 }
 
 // getInline asks for the range in a frame, and leaves a longer one to stream.
-func (c *Client) getInline(stream *rangeReader) (*File, error) {
+func (c *Client) getInline(stream *rangeReader, routingID fileid.ID) (*File, error) {
 	request := &protocol.GetRequest{
 		Id: c.encodeID(stream.id), ReadToken: c.readToken, Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
-	err := c.callReplicas(stream.ctx, callRead, stream.id, func(replicas []*rpc.Client) error {
+	err := c.callReplicas(stream.ctx, callRead, routingID, func(replicas []*rpc.Client) error {
 		return c.runLimited(stream.ctx, &c.getLimiter, c.config.QueueTimeout, func() (err error) {
 			ctx, stop := c.watchLocations(stream.ctx, stream.id.Volume, replicas)
 			defer stop()
@@ -125,14 +132,14 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 		file.ReadCloser = io.NopCloser(bytes.NewReader(response.Content))
 	case stream.id.IsNeedle:
 		// An imported file can change between two requests, so the response with the content describes it.
-		err = c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+		err = c.callOverHTTP(stream.ctx, routingID, func(replica *rpc.Client) (err error) {
 			file.FileInfo, err = stream.open(replica)
 			return err
 		})
 	default:
 		stream.end, stream.etag, stream.size = end, file.ETag, file.Size
 		// A request that waited for the first Read would get 404 after a delete.
-		err = c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+		err = c.callOverHTTP(stream.ctx, routingID, func(replica *rpc.Client) (err error) {
 			_, err = stream.open(replica)
 			return err
 		})

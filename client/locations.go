@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -135,13 +134,9 @@ func (c *Client) connect(locations []Location) []*rpc.Client {
 
 // orderReplicas rotates a list from the location cache. The key picks the first replica, which spreads the load.
 // The list is sorted by address, so all clients pick the same one, and that has a new photo in its page cache.
-// A hot file would saturate that one, so it starts at a random replica.
-func (l *locationCache) orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
-	count, rotation := len(repeated)/2, int(id.Key())
-	if l.hotFiles.recordRequest(id) {
-		rotation = rand.Int()
-	}
-	return repeated[rotation%max(count, 1):][:count]
+func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
+	count := len(repeated) / 2
+	return repeated[int(id.Key())%max(count, 1):][:count]
 }
 
 // watchLocations returns a context that ends if a call is slow, and a lookup then shows replicas that it does not
@@ -181,7 +176,7 @@ func (c *Client) transferToReplicas(ctx context.Context, kind callKind, id filei
 			}
 			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
 		}
-		err := attempt(c.locations.orderReplicas(repeated, id))
+		err := attempt(orderReplicas(repeated, id))
 		if isTransient(err) && (rpc.CodeOf(err) != rpc.Overloaded || rpc.IsDialError(err)) {
 			c.locations.remove(id.Volume)
 		}
