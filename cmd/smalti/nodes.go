@@ -146,8 +146,9 @@ type volumeCommand struct {
 	CompactionRate config.Size  `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size  `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
-	DisableJournal   bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
-	DirectLargeFiles bool `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
+	JournalDir       string `type:"path" placeholder:"DIR" help:"Directory on flash in which all disks commit their uploads. Default: each disk syncs its own files."`
+	DisableJournal   bool   `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
+	DirectLargeFiles bool   `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
 }
 
 func (*volumeCommand) Help() string {
@@ -187,7 +188,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
 		ReadCacheSize: int64(*cmp.Or(c.ReadCacheSize, new(config.FitToMemory(maxDefaultReadCacheSize, 16)))), CacheMaxAge: c.CacheMaxAge,
-		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
+		JournalDirectory: c.JournalDir, DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil
 }

@@ -150,6 +150,6 @@ func (d *Disk) removeExternalRings(directory, linkedPath string) {
 		}
 	}
 	if err != nil {
-		d.options.Logger.Warn("cannot remove the external journals that are no longer needed", "error", err)
+		d.options.Logger.Warn("cannot use the journal directory", "error", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	// ClientTimeout ends an HTTP upload that makes no progress for this long,
 	// or falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration
+	// JournalDirectory is that of storage.ExternalJournal. Optional.
+	JournalDirectory string
 	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
 	DisableJournal, DirectLargeFiles bool
 	// Maintenance limits repair, compaction and scrub. Optional.
@@ -66,6 +69,13 @@ func (c *Config) getDiskMemory() int64 {
 	return min(max(c.MemoryLimit/2/int64(len(c.Directories)), minBytes), maxBytes)
 }
 
+func (c *Config) newExternalJournal(active *version.Active) *storage.ExternalJournal {
+	if c.JournalDirectory == "" {
+		return nil
+	}
+	return &storage.ExternalJournal{Directory: c.JournalDirectory, IsPermitted: func() bool { return active.Get() >= version.Cluster4 }}
+}
+
 func (c *Config) validate() error {
 	switch {
 	case len(c.Directories) == 0:
@@ -74,6 +84,8 @@ func (c *Config) validate() error {
 		return errors.New("a volume server needs the address of at least one metadata node")
 	case c.MaxFileSize < 0 || c.MaxFileSize > storage.MaxFileSize:
 		return fmt.Errorf("the maximum file size %d is not between 1 and %d bytes", c.MaxFileSize, int64(storage.MaxFileSize))
+	case c.JournalDirectory != "" && c.DisableJournal:
+		return errors.New("journal-dir and disable-journal contradict each other; remove one")
 	case c.MemoryLimit < 0:
 		return fmt.Errorf("the memory limit %d is negative", c.MemoryLimit)
 	}

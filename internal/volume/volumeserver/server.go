@@ -121,7 +121,7 @@ func openDisks(config Config, environment node.Environment, buffers *bufferpool.
 	return diskset.Open(config.Directories, storage.Options{
 		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID,
 		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(), Buffers: buffers,
-		DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
+		ExternalJournal: config.newExternalJournal(environment.Version), DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
 		Logger: environment.Logger, Metrics: storage.NewMetrics(environment.Metrics),
 	}, environment.Metrics)
 }
