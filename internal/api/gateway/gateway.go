@@ -82,7 +82,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s := &Server{
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store),
 		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
-		deleteLimiter: admission.NewDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
+		deleteLimiter: environment.Admission.NewDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,

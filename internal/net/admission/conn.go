@@ -44,6 +44,8 @@ type Conn struct {
 	// counter is the count of the controller that includes the connection, or nil after Close.
 	counter      atomic.Pointer[atomic.Int64]
 	requestState atomic.Int32
+	// nonDeleteCount counts the admitted requests that have not called DeleteLimiter.Admit.
+	nonDeleteCount atomic.Int64
 	// requestTimer stops counting a request that hangs, so that one failed disk or volume cannot block the others.
 	requestTimer *time.Timer
 
@@ -81,6 +83,7 @@ func (c *Conn) BeginRequest(p Priority) error {
 		return errTooManyRequests
 	}
 	c.requestState.Store(requestRunning)
+	c.nonDeleteCount.Add(1)
 	if c.requestTimer == nil {
 		c.requestTimer = time.AfterFunc(timeouts.Promised, c.releaseRequest)
 	} else {

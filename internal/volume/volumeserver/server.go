@@ -96,7 +96,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.reads = read.New(s.manager, s.readCache)
 	s.repairs = repair.New(s.manager, s.reads)
 	s.deletes = deletion.New(s.manager, s.reads)
-	s.deleteLimiter = admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
+	s.deleteLimiter = environment.Admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
 	s.reclaimer = reclaim.New(s.manager, s.deletes)
 	s.replicator = upload.New(upload.Config{
 		SlowRequests: environment.RPC.SlowRequests,
