@@ -58,20 +58,20 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.launchNodes(outdated)
 	s.RebuildWithoutStoppedServers()
-	requireRefusals := func() {
-		for _, id := range []string{unseen, unused} {
-			s.waitForRefusal(outdated, "/"+id, "smalti admin accept-loss")
-			s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "smalti admin accept-loss")
-		}
-		s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
+	for _, id := range []string{unseen, unused} {
+		s.waitForRefusal(outdated, "/"+id, "smalti admin accept-loss")
+		s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "smalti admin accept-loss")
 	}
-	requireRefusals()
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
 	s.waitForRefusal(outdated, "/"+deleted, "smalti admin accept-loss")
 
 	s.launchNodes(added...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RebuildWithoutStoppedServers()
-	requireRefusals() // The added replicas do not stand for the absent ones of the rebuilt list.
+	s.requireFiles()
+	s.waitForRefusal(outdated, "/"+unused, "smalti admin accept-loss") // The absent former replicas may have it.
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+unused, "smalti admin accept-loss")
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
 	s.acceptLoss(volume)
 	s.requireFiles()
 	s.waitForStatus(outdated.URL("/"+unused), http.StatusNotFound)
