@@ -19,6 +19,7 @@ type Pool struct {
 }
 
 type clientKey struct {
+	isProbe bool
 	address string
 	bulk    bool
 }
@@ -50,6 +51,12 @@ func (p *Pool) Client(address string) *Client { return p.load(clientKey{address:
 // delay the small ones on the first.
 func (p *Pool) BulkClient(address string) *Client {
 	return p.load(clientKey{address: address, bulk: true})
+}
+
+// ProbeClient is like Client, on a connection for periodic pings. On that of Client, a ping to a stopped
+// node would start the silence timeout, which then fails the first calls after the node's restart.
+func (p *Pool) ProbeClient(address string) *Client {
+	return p.load(clientKey{address: address, isProbe: true})
 }
 
 func (p *Pool) load(key clientKey) *Client {

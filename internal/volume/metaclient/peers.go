@@ -14,7 +14,7 @@ import (
 )
 
 // A heartbeat shows nothing about the paths that uploads take. So a server pings the other servers of its
-// writable volumes on the connections of uploads, and reports those that do not answer (journal/zones.md).
+// writable volumes, and reports those that do not answer (journal/zones.md).
 const (
 	peerCheckInterval = 500 * time.Millisecond
 	// maxSilentCheckCount counts checks instead of time, so a pause of this process accuses no peer.
@@ -55,7 +55,7 @@ func (s *Session) runPeerChecks(ctx context.Context) {
 			if check.silentCheckCount.Add(1); check.isSilent() {
 				report.SilentPeers = append(report.SilentPeers, &protocol.SilentPeer{Server: server, Address: check.address})
 			}
-			if client := s.config.Peers.Client(check.address); !check.isPinging.Swap(true) {
+			if client := s.config.Peers.ProbeClient(check.address); !check.isPinging.Swap(true) {
 				pings.Go(func() { check.pingPeer(ctx, client) })
 			}
 		}

@@ -219,7 +219,8 @@ func (s *Session) applyRegistration(offers []*protocol.DiskOffer, response *prot
 	if needsListing {
 		r.listingIndex = max(response.Registration, response.FinalIndex)
 	}
-	r.grants, r.zone = grants, response.Zone
+	r.zone = response.Zone
+	r.grants = grants
 	r.server.Store(response.Server)
 	// No heartbeat of the new registration may report the replicas of a lost disk.
 	s.inventory.ApplyGrants(grants, r.listingIndex)
