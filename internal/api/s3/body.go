@@ -136,6 +136,8 @@ func parseChecksum(header http.Header) (declared checksum.Declared, err error) {
 func (r *request) openContent() (*payload.Reader, error) {
 	if r.ContentLength == 0 && r.Header["Content-Length"] == nil {
 		return nil, s3error.MissingContentLength.Errorf("the request has neither Content-Length nor Transfer-Encoding")
+	} else if r.Header["Content-Range"] != nil {
+		return nil, s3error.NotImplemented.Errorf("a PUT with Content-Range is not implemented: use a multipart upload")
 	}
 	declared, err := parseChecksum(r.Header)
 	if err != nil {

@@ -98,6 +98,8 @@ func (e *element) recordError(code s3error.Code, format string, arguments ...any
 func (e *element) listChildren(name string) (children []*element) {
 	if e == nil {
 		return nil
+	} else if text := bytes.TrimSpace(e.text); len(text) > 0 {
+		e.recordError(s3error.MalformedXML, "%s has the text %.100q, expected only elements", e.name, text)
 	}
 	for _, child := range e.children {
 		if child.name == name {
