@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -79,7 +80,7 @@ func describeHost(samples []hostSample) slog.Attr {
 	attributes := []any{"process_pause", pause.Round(time.Millisecond)}
 	if total := last.totalSeconds - first.totalSeconds; total > 0 {
 		attributes = append(attributes,
-			"steal_percent", int(100*(last.stealSeconds-first.stealSeconds)/total), "idle_percent", int(100*(last.idleSeconds-first.idleSeconds)/total))
+			"steal_percent", math.Round(100*(last.stealSeconds-first.stealSeconds)/total), "idle_percent", math.Round(100*(last.idleSeconds-first.idleSeconds)/total))
 	}
 	for index, resource := range pressureResources {
 		if stallTime := last.stallTimes[index] - first.stallTimes[index]; stallTime > 0 {
