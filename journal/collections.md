@@ -1,0 +1,31 @@
+# Collections and their writable volumes
+
+## Problem
+
+Private photos, expiring stories and quotas each need a property of a file, and the metadata has only two bits for a file. So the property belongs to the volume: its *class* is a collection, its privacy and a ttl.
+Until now, nearly every disk had one writable volume, and every node held keys for them. Doing that for each of 1,000 collections would reserve 30 TiB on every disk.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A bitmap for each collection in shared volumes | Not built. A volume server would need each bitmap before it could serve any file, and a rebuild that lacked one would publish private files |
+| Spare volumes without a class, which the first grant binds | Not built. It saves one ordered command of two, but a catalog could then have the secret of a private volume without its class |
+| Two volumes from `create` on | Not built: 2,000 writable volumes and 5,000 key pools for 1,000 idle collections |
+| Volumes and key pools on demand | Chosen |
+
+The first assign starts a pool, which wakes its node's controller instead of waiting up to 250 ms for a round. It then needs two ordered commands: the creation and the grant.
+So this one assign depends on the total order, which no other does. To keep that from a busy collection, every node runs a pool for each class that gets commits, whether or not it gets the assigns.
+
+A volume is drained after an hour without a commit. A minute was the first guess, but a collection with one upload every few minutes would then leave hundreds of tiny volumes a day.
+
+## Privacy
+
+The class is in the same record as the volume's secret, in the state and in the catalogs. A server that lacks the record cannot verify an id either, so "known volume, unknown privacy" is not a state.
+If a rebuild finds the volume but not the collection's settings, it makes a new key.
+
+Settings reach the volume servers in the `Sync` call that precedes every read, and a change has a conflict key. A replaced key is so refused by every later read, with no clock and no further call.
+
+A read token is not a JWT. Three lines of a standard library sign it, and verifying needs no JSON. It names its file, since a token for another file must get 403 and a forged one 401.
+
+A reserved collection has no key. Its callers name it in each read and delete, and need the role of a client. A key would have needed a fetch, a cache and a clock in every gateway.
