@@ -87,7 +87,7 @@ func saveVolume(b *testing.B, store *client.Client, volume uint32, isImported bo
 	defer session.Close()
 	err = runConcurrently(filesPerVolume, concurrency, func(index int) error {
 		needle := newNeedle(volume, uint64(index)*benchmarkVolumeCount+uint64(volume))
-		_, err := session.Save(b.Context(), needle.Key, needle.Cookie, importclient.Stamp{}, io.NewSectionReader(content, 0, benchmarkFileSize), client.Attributes{}, nil)
+		_, err := session.Save(b.Context(), needle.Key, needle.Cookie, importclient.Stamp{}, io.NewSectionReader(content, 0, benchmarkFileSize), importclient.Attributes{}, nil)
 		return err
 	})
 	if err != nil {

@@ -66,7 +66,7 @@ func (s *site) open(volume uint32) *importclient.Session {
 func (s *site) trySave(session *importclient.Session, needle fileid.Needle, content string) error {
 	reader := io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
 	attributes := client.Attributes{Name: "cat.jpg", ContentType: "image/x-cat", Timestamp: modifiedAt}
-	_, err := session.Save(s.t.Context(), needle.Key, needle.Cookie, importclient.Stamp{1}, reader, attributes, nil)
+	_, err := session.Save(s.t.Context(), needle.Key, needle.Cookie, importclient.Stamp{1}, reader, importclient.Attributes{Attributes: attributes}, nil)
 	return err
 }
 

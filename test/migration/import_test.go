@@ -31,6 +31,8 @@ func TestImport(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *site){
 		"answers as SeaweedFS did":       testFixtures,
 		"refuses by name":                testRefusals,
+		"keeps expiry times":             testImportedExpiry,
+		"keeps collections":              testImportedCollections,
 		"picks up later changes":         testLaterChanges,
 		"merges replicas":                testDifferingReplicas,
 		"orders unequal revisions":       testUnequalRevisions,
@@ -90,13 +92,13 @@ func testFixtures(t *testing.T, s *site) {
 
 func testRefusals(t *testing.T, s *site) {
 	r := s.runImport(t, cli.ExitRefused, fixtures+"refused")
-	require.Equal(t, []int{2, 2}, []int{r.summary.RefusedVolumeCount, r.summary.RefusedCount})
-	for _, expected := range []string{"refused/5: the volume has a TTL", "cold_7: the volume is erasure-coded", "6,32dddddddd in", `{"Owner":"alice"}`} {
+	require.Equal(t, []int{1, 1}, []int{r.summary.RefusedVolumeCount, r.summary.RefusedCount})
+	for _, expected := range []string{"cold_7: the volume is erasure-coded", `{"Owner":"alice"}`} {
 		require.Contains(t, fmt.Sprint(r.refusals), expected)
 	}
 	s.requireFiles(t, map[string]string{"6,31dddddddd": unavailable, "6,32dddddddd": unavailable})
 	s.runImport(t, cli.ExitRefused, fixtures+"refused", "--switch")
-	s.requireFiles(t, map[string]string{"6,31dddddddd": "kept\n", "6,32dddddddd": notFound, "6,33dddddddd": notFound})
+	s.requireFiles(t, map[string]string{"6,31dddddddd": "kept\n", "6,33dddddddd": notFound})
 
 	a := s.createReplicas(t, 1)[0]
 	expired := a.Put(oldvolume.File{Key: 1, Content: []byte("a"), TTLMinutes: 1, AppendedAt: time.Now().Add(-time.Hour)})

@@ -30,6 +30,8 @@ type fileRequest struct {
 	// pathName is the file name at the end of the URL path, if there is one.
 	pathName string
 	query    url.Values
+	// class is set only in an upload.
+	class httpapi.ClassParameters
 }
 
 // operation replies unless it returns an error. byteCount is the content that it uploaded, read or deleted.
@@ -53,7 +55,12 @@ func (h *Handler) runOperation(w http.ResponseWriter, r *http.Request, serve ope
 	request := fileRequest{Request: r}
 	var byteCount int64
 	if request.id, request.pathName, err = httpapi.ParseFilePath(r.URL.Path); err == nil {
-		if request.query, err = httpapi.ParseQuery(r); err == nil {
+		if r.Method == http.MethodPut || r.Method == http.MethodPost {
+			request.query, request.class, err = httpapi.ParseUploadQuery(r)
+		} else {
+			request.query, err = httpapi.ParseQuery(r)
+		}
+		if err == nil {
 			byteCount, err = serve(h, w, request)
 		}
 	}

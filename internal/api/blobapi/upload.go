@@ -13,7 +13,7 @@ import (
 
 // Upload is a request to save a file. It is valid until Backend.SaveFile returns.
 type Upload struct {
-	// Class has the parameters of a /submit.
+	// Class has the parameters of the URL. With an id, they must repeat those of its assign.
 	Class   httpapi.ClassParameters
 	Request *http.Request
 	ID      fileid.ID
@@ -43,7 +43,7 @@ func (h *Handler) serveUpload(w http.ResponseWriter, r fileRequest) (int64, erro
 	if err := checkWholeUpload(r.Header, r.query); err != nil {
 		return 0, err
 	}
-	upload := &Upload{Request: r.Request, ID: r.id, Token: auth.GetToken(r.Request), handler: h, writer: w, pathName: r.pathName, query: r.query}
+	upload := &Upload{Request: r.Request, ID: r.id, Class: r.class, Token: auth.GetToken(r.Request), handler: h, writer: w, pathName: r.pathName, query: r.query}
 	defer upload.content.memory.release()
 	info, err := h.Backend.SaveFile(r.Context(), upload)
 	if err != nil {

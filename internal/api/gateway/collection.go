@@ -1,16 +1,30 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
 func selectClass(store *client.Client, class httpapi.ClassParameters) *client.Client {
 	return store.WithCollection(class.Collection).WithTTL(class.TTL())
+}
+
+func (s *Server) checkAssignedClass(ctx context.Context, upload *blobapi.Upload) error {
+	if upload.Class == (httpapi.ClassParameters{}) {
+		return nil
+	}
+	response, err := callMetadata(ctx, s.authorizer, protocol.Lookup, &protocol.LookupRequest{Volume: upload.ID.Volume, IsForRouting: true})
+	if err != nil || response.Dropped { // The upload reports a drop.
+		return err
+	}
+	return upload.Class.CheckAssigned(response.Class)
 }
 
 // IssueReadToken implements httpapi.Locator.

@@ -41,6 +41,9 @@ type uploader struct {
 // SaveFile implements blobapi.Backend.
 func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.FileInfo, error) {
 	token, err := s.getUploadToken(ctx, upload)
+	if err == nil {
+		err = s.checkAssignedClass(ctx, upload)
+	}
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -24,6 +25,17 @@ type ClassParameters struct {
 
 // TTL returns TTLSeconds as a duration.
 func (p ClassParameters) TTL() time.Duration { return time.Duration(p.TTLSeconds) * time.Second }
+
+// CheckAssigned refuses the parameters of an upload unless its id was assigned with them. SeaweedFS's clients send them twice.
+func (p ClassParameters) CheckAssigned(class *protocol.VolumeClass) error {
+	if p.Collection != "" && p.Collection != class.GetCollection() {
+		return rpc.Errorf(rpc.InvalidArgument, "parameter collection=%q differs from that of the id's assign", p.Collection)
+	}
+	if p.TTLSeconds != 0 && p.TTLSeconds != class.GetTtlSeconds() {
+		return rpc.Errorf(rpc.InvalidArgument, "parameter ttl=%s differs from that of the id's assign", collection.FormatTTL(p.TTLSeconds))
+	}
+	return nil
+}
 
 // ParseUploadQuery is ParseQuery for a request that may have the parameters collection and ttl.
 func ParseUploadQuery(r *http.Request) (url.Values, ClassParameters, error) {

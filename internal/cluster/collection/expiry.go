@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -8,10 +9,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
+// neverUnix marks the keys of an import volume that lie below expiring ones, and do not expire.
+const neverUnix = math.MaxInt64
+
 // Marks are the expiry marks of a volume, in the order of their keys. They are immutable.
 type Marks []*protocol.ExpiryMark
 
-// EndKey returns the lowest key that has no expiry.
+// EndKey returns the lowest key that no mark covers.
 func (m Marks) EndKey() uint32 {
 	if len(m) == 0 {
 		return 0
@@ -19,10 +23,10 @@ func (m Marks) EndKey() uint32 {
 	return m[len(m)-1].EndKey
 }
 
-// FindExpiry returns when key expires, or false if no mark covers it.
+// FindExpiry returns when key expires, or false if it does not.
 func (m Marks) FindExpiry(key uint32) (expiresAtUnix int64, found bool) {
 	index := sort.Search(len(m), func(index int) bool { return key < m[index].EndKey })
-	if index == len(m) {
+	if index == len(m) || m[index].ExpiresAtUnix == neverUnix {
 		return 0, false
 	}
 	return m[index].ExpiresAtUnix, true
@@ -49,6 +53,16 @@ func (m Marks) Limit(endKey uint32, expiresAtUnix int64) Marks {
 	}
 	if endKey <= m.EndKey() {
 		return m
+	}
+	return append(slices.Clip(m), &protocol.ExpiryMark{EndKey: endKey, ExpiresAtUnix: expiresAtUnix})
+}
+
+// AddRange returns m with an expiry for the keys from firstKey, which must be at least m.EndKey(), up to endKey.
+func (m Marks) AddRange(firstKey, endKey uint32, expiresAtUnix int64) Marks {
+	if firstKey > m.EndKey() {
+		m = append(slices.Clip(m), &protocol.ExpiryMark{EndKey: firstKey, ExpiresAtUnix: neverUnix})
+	} else if len(m) > 0 && m[len(m)-1].ExpiresAtUnix == expiresAtUnix {
+		m = m[:len(m)-1]
 	}
 	return append(slices.Clip(m), &protocol.ExpiryMark{EndKey: endKey, ExpiresAtUnix: expiresAtUnix})
 }
@@ -80,6 +94,12 @@ func (c Class) KeyLifetime() time.Duration { return c.getTolerance() / 2 }
 func (c Class) ComputeGrantExpiry(now time.Time) (expiresAtUnix int64) {
 	stepSeconds := int64(c.getTolerance() / 5 / time.Second)
 	return (now.Add(c.KeyLifetime()+c.TTL()).Unix()/stepSeconds + 1) * stepSeconds
+}
+
+// ComputeImportExpiry returns the expiry of a file that another system stored at uploadTime. It is rounded up to half of the tolerance.
+func ComputeImportExpiry(uploadTime time.Time, ttl time.Duration) (expiresAtUnix int64) {
+	stepSeconds := int64(max(minTolerance, ttl/toleranceDivisor) / 2 / time.Second)
+	return (uploadTime.Add(ttl).Unix()/stepSeconds + 1) * stepSeconds
 }
 
 // ComputeMinExpiry returns the earliest expiry that a key may have when it is assigned at now.

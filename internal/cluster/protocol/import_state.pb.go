@@ -145,8 +145,10 @@ type ImportState struct {
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
 	// An archive is a part without files, whose state has only source, and earlier deletes in key order. It never changes.
 	// From cluster version 3 on.
-	IsArchive     bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
-	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	IsArchive    bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	// From cluster version 4 on: that of the import volumes. It is set at most once, before the cutover.
+	Class         *VolumeClass `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,11 +267,18 @@ func (x *ImportState) GetArchiveCount() uint32 {
 	return 0
 }
 
+func (x *ImportState) GetClass() *VolumeClass {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\"\x88\x02\n" +
+	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\"\x88\x02\n" +
 	"\x0eImportSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
@@ -279,7 +288,7 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x12!\n" +
 	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\x12+\n" +
-	"\x11suspends_cutovers\x18\a \x01(\bR\x10suspendsCutovers\"\x9b\x03\n" +
+	"\x11suspends_cutovers\x18\a \x01(\bR\x10suspendsCutovers\"\xcf\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -296,7 +305,8 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	" \x03(\aR\x0edeletedCookies\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
-	"\rarchive_count\x18\x0e \x01(\rR\farchiveCountJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x122\n" +
+	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05classJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_import_state_proto_rawDescOnce sync.Once
@@ -314,13 +324,15 @@ var file_internal_cluster_protocol_import_state_proto_msgTypes = make([]protoimp
 var file_internal_cluster_protocol_import_state_proto_goTypes = []any{
 	(*ImportSettings)(nil), // 0: smalti.protocol.ImportSettings
 	(*ImportState)(nil),    // 1: smalti.protocol.ImportState
+	(*VolumeClass)(nil),    // 2: smalti.protocol.VolumeClass
 }
 var file_internal_cluster_protocol_import_state_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: smalti.protocol.ImportState.class:type_name -> smalti.protocol.VolumeClass
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_import_state_proto_init() }
@@ -328,6 +340,7 @@ func file_internal_cluster_protocol_import_state_proto_init() {
 	if File_internal_cluster_protocol_import_state_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_collection_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

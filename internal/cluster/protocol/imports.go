@@ -46,7 +46,7 @@ func (x *ImportState) CloneWithoutDeletes() *ImportState {
 	return &ImportState{
 		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(),
 		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(),
-		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(),
+		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(), Class: x.GetClass(),
 	}
 }
 

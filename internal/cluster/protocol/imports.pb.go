@@ -396,7 +396,9 @@ type ImportPart struct {
 	Committed []uint64               `protobuf:"fixed64,3,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Deleted   []uint64               `protobuf:"fixed64,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// The lowest key that was not granted, or fileid.KeyLimit after a recovery.
-	NextKey       uint32 `protobuf:"varint,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey uint32 `protobuf:"varint,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// Set with the bitmaps.
+	ExpiryMarks   []*ExpiryMark `protobuf:"bytes,50,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *ImportPart) GetNextKey() uint32 {
 	return 0
 }
 
+func (x *ImportPart) GetExpiryMarks() []*ExpiryMark {
+	if x != nil {
+		return x.ExpiryMarks
+	}
+	return nil
+}
+
 // ChangeImportRequest may be repeated. Except for OPEN, RECORD_DELETE and RESTORE, it fails with Conflict unless session has the lease.
 type ChangeImportRequest struct {
 	state           protoimpl.MessageState     `protogen:"open.v1"`
@@ -486,7 +495,11 @@ type ChangeImportRequest struct {
 	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. Only release 0.3.0 sets it.
 	RestoresRecord bool `protobuf:"varint,15,opt,name=restores_record,json=restoresRecord,proto3" json:"restores_record,omitempty"`
 	// For RECORD_DELETE: the map may be outdated, so the record is made even after the cutover or the finish. From cluster version 4 on.
-	BypassesMap   bool `protobuf:"varint,16,opt,name=bypasses_map,json=bypassesMap,proto3" json:"bypasses_map,omitempty"`
+	BypassesMap bool `protobuf:"varint,16,opt,name=bypasses_map,json=bypassesMap,proto3" json:"bypasses_map,omitempty"`
+	// With OPEN, from cluster version 4 on: the collection of the files. It is created if necessary.
+	Collection string `protobuf:"bytes,50,opt,name=collection,proto3" json:"collection,omitempty"`
+	// With GRANT_KEYS, from cluster version 4 on: when the keys expire, or 0.
+	ExpiresAtUnix int64 `protobuf:"varint,51,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +639,20 @@ func (x *ChangeImportRequest) GetBypassesMap() bool {
 	return false
 }
 
+func (x *ChangeImportRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ChangeImportRequest) GetExpiresAtUnix() int64 {
+	if x != nil {
+		return x.ExpiresAtUnix
+	}
+	return 0
+}
+
 type ChangeImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For PUBLISH.
@@ -633,8 +660,10 @@ type ChangeImportResponse struct {
 	// The newest part.
 	LastPart uint32 `protobuf:"varint,2,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
 	// For GRANT_KEYS: the id of the batch, and its upload token.
-	Batch         string `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
-	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	Batch string `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	Token string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// As in the request. Release 0.3.0 ignores that field.
+	ExpiresAtUnix int64 `protobuf:"varint,50,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +724,13 @@ func (x *ChangeImportResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *ChangeImportResponse) GetExpiresAtUnix() int64 {
+	if x != nil {
+		return x.ExpiresAtUnix
+	}
+	return 0
 }
 
 // ListImportsRequest pages through the reserved volumes that have a part, in id order.
@@ -956,7 +992,7 @@ var File_internal_cluster_protocol_imports_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a,internal/cluster/protocol/import_state.proto\"\xb9\x02\n" +
+	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\"\xb9\x02\n" +
 	"\x17ConfigureImportsRequest\x12&\n" +
 	"\fend_reserved\x18\x01 \x01(\rH\x00R\vendReserved\x88\x01\x01\x12(\n" +
 	"\x10sets_old_masters\x18\x02 \x01(\bR\x0esetsOldMasters\x12\x1f\n" +
@@ -989,14 +1025,15 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x126\n" +
 	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\x121\n" +
 	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\x12)\n" +
-	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\"\x8f\x01\n" +
+	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\"\xcf\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\x9d\x05\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\x12>\n" +
+	"\fexpiry_marks\x182 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xe5\x05\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -1015,7 +1052,11 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x06cookie\x18\f \x01(\aR\x06cookie\x12#\n" +
 	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
 	"\x0frestores_record\x18\x0f \x01(\bR\x0erestoresRecord\x12!\n" +
-	"\fbypasses_map\x18\x10 \x01(\bR\vbypassesMap\"\x8b\x01\n" +
+	"\fbypasses_map\x18\x10 \x01(\bR\vbypassesMap\x12\x1e\n" +
+	"\n" +
+	"collection\x182 \x01(\tR\n" +
+	"collection\x12&\n" +
+	"\x0fexpires_at_unix\x183 \x01(\x03R\rexpiresAtUnix\"\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
@@ -1026,12 +1067,13 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"GRANT_KEYS\x10\x05\x12\v\n" +
 	"\aPUBLISH\x10\x06\x12\x11\n" +
 	"\rRECORD_DELETE\x10\a\x12\v\n" +
-	"\aRESTORE\x10\bJ\x04\b\r\x10\x0e\"\x93\x01\n" +
+	"\aRESTORE\x10\bJ\x04\b\r\x10\x0e\"\xbb\x01\n" +
 	"\x14ChangeImportResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x12\x1b\n" +
 	"\tlast_part\x18\x02 \x01(\rR\blastPart\x12\x14\n" +
 	"\x05batch\x18\x03 \x01(\tR\x05batch\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"7\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12&\n" +
+	"\x0fexpires_at_unix\x182 \x01(\x03R\rexpiresAtUnix\"7\n" +
 	"\x12ListImportsRequest\x12!\n" +
 	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"\xbc\x01\n" +
 	"\x13ListImportsResponse\x12;\n" +
@@ -1080,21 +1122,23 @@ var file_internal_cluster_protocol_imports_proto_goTypes = []any{
 	(*PersistImportRequest)(nil),    // 10: smalti.protocol.PersistImportRequest
 	(*ImportSettings)(nil),          // 11: smalti.protocol.ImportSettings
 	(*ImportState)(nil),             // 12: smalti.protocol.ImportState
+	(*ExpiryMark)(nil),              // 13: smalti.protocol.ExpiryMark
 }
 var file_internal_cluster_protocol_imports_proto_depIdxs = []int32{
 	11, // 0: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
 	12, // 1: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
 	4,  // 2: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
 	12, // 3: smalti.protocol.LookupImportResponse.archive:type_name -> smalti.protocol.ImportState
-	0,  // 4: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
-	12, // 5: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
-	11, // 6: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
-	9,  // 7: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 4: smalti.protocol.ImportPart.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	0,  // 5: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
+	12, // 6: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
+	11, // 7: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
+	9,  // 8: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_imports_proto_init() }
@@ -1102,6 +1146,7 @@ func file_internal_cluster_protocol_imports_proto_init() {
 	if File_internal_cluster_protocol_imports_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_imports_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_cluster_protocol_imports_proto_msgTypes[1].OneofWrappers = []any{}

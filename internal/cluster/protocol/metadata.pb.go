@@ -561,8 +561,9 @@ type LookupResponse struct {
 	// The volume existed, and was dropped because it had no live file.
 	Dropped bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// Set as in ImportSettings, if the volume id is reserved for imports.
-	FirstReserved uint32 `protobuf:"varint,3,opt,name=first_reserved,json=firstReserved,proto3" json:"first_reserved,omitempty"`
-	EndReserved   uint32 `protobuf:"varint,4,opt,name=end_reserved,json=endReserved,proto3" json:"end_reserved,omitempty"`
+	FirstReserved uint32       `protobuf:"varint,3,opt,name=first_reserved,json=firstReserved,proto3" json:"first_reserved,omitempty"`
+	EndReserved   uint32       `protobuf:"varint,4,opt,name=end_reserved,json=endReserved,proto3" json:"end_reserved,omitempty"`
+	Class         *VolumeClass `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *LookupResponse) GetEndReserved() uint32 {
 		return x.EndReserved
 	}
 	return 0
+}
+
+func (x *LookupResponse) GetClass() *VolumeClass {
+	if x != nil {
+		return x.Class
+	}
+	return nil
 }
 
 // RegisterRequest is sent once per process start, and again when its disks change. A repeat with
@@ -3348,12 +3356,13 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\x12$\n" +
-	"\x0eis_for_routing\x18\x03 \x01(\bR\fisForRouting\"\xb3\x01\n" +
+	"\x0eis_for_routing\x18\x03 \x01(\bR\fisForRouting\"\xe7\x01\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\bR\adropped\x12%\n" +
 	"\x0efirst_reserved\x18\x03 \x01(\rR\rfirstReserved\x12!\n" +
-	"\fend_reserved\x18\x04 \x01(\rR\vendReservedJ\x04\b\x05\x10\x06\"\xa2\x03\n" +
+	"\fend_reserved\x18\x04 \x01(\rR\vendReserved\x122\n" +
+	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05classJ\x04\b\x05\x10\x06\"\xa2\x03\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -3662,14 +3671,14 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*ClearVoterRequest)(nil),     // 37: smalti.protocol.ClearVoterRequest
 	(*MembersResponse)(nil),       // 38: smalti.protocol.MembersResponse
 	(*Empty)(nil),                 // 39: smalti.protocol.Empty
-	(*DiskOffer)(nil),             // 40: smalti.protocol.DiskOffer
-	(*history.Position)(nil),      // 41: smalti.history.Position
-	(*DiskGrant)(nil),             // 42: smalti.protocol.DiskGrant
-	(*DiskInUse)(nil),             // 43: smalti.protocol.DiskInUse
-	(*FencedDisk)(nil),            // 44: smalti.protocol.FencedDisk
-	(*ImportState)(nil),           // 45: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 46: smalti.protocol.ImportSettings
-	(*VolumeClass)(nil),           // 47: smalti.protocol.VolumeClass
+	(*VolumeClass)(nil),           // 40: smalti.protocol.VolumeClass
+	(*DiskOffer)(nil),             // 41: smalti.protocol.DiskOffer
+	(*history.Position)(nil),      // 42: smalti.history.Position
+	(*DiskGrant)(nil),             // 43: smalti.protocol.DiskGrant
+	(*DiskInUse)(nil),             // 44: smalti.protocol.DiskInUse
+	(*FencedDisk)(nil),            // 45: smalti.protocol.FencedDisk
+	(*ImportState)(nil),           // 46: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 47: smalti.protocol.ImportSettings
 	(*ExpiryMark)(nil),            // 48: smalti.protocol.ExpiryMark
 	(*Collection)(nil),            // 49: smalti.protocol.Collection
 }
@@ -3677,57 +3686,58 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
 	3,  // 1: smalti.protocol.AssignedRun.locations:type_name -> smalti.protocol.Location
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
-	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
-	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	40, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
-	41, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
-	42, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
-	43, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
-	44, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
-	41, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
-	0,  // 11: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
-	1,  // 12: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 13: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	45, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	46, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	47, // 16: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
-	48, // 17: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	3,  // 18: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	41, // 19: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 20: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	41, // 21: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	49, // 22: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
-	41, // 23: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 24: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	41, // 25: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 26: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	21, // 27: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	19, // 28: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
-	41, // 29: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	20, // 30: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
-	15, // 31: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	46, // 32: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	41, // 33: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 34: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	41, // 35: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	41, // 36: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	28, // 37: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	41, // 38: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	29, // 39: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	41, // 40: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	32, // 41: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 42: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 43: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 44: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	41, // 45: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 46: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	29, // 47: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	41, // 48: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	40, // 3: smalti.protocol.LookupResponse.class:type_name -> smalti.protocol.VolumeClass
+	3,  // 4: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
+	11, // 5: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
+	41, // 6: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
+	42, // 7: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	43, // 8: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
+	44, // 9: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
+	45, // 10: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
+	42, // 11: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	0,  // 12: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
+	1,  // 13: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 14: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
+	46, // 15: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	47, // 16: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	40, // 17: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
+	48, // 18: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	3,  // 19: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	42, // 20: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 21: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 22: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	49, // 23: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	42, // 24: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 25: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 26: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 27: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	21, // 28: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	19, // 29: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
+	42, // 30: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	20, // 31: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
+	15, // 32: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	47, // 33: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	42, // 34: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 35: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	42, // 36: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	42, // 37: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	28, // 38: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	42, // 39: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	29, // 40: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 41: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	32, // 42: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 43: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 44: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 45: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	42, // 46: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 47: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	29, // 48: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 49: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }

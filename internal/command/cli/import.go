@@ -33,7 +33,7 @@ type ImportCommand struct {
 	Directories   []string      `arg:"" name:"dir" type:"rawpath" help:"Directories of SeaweedFS volume servers. They are searched recursively, and never changed."`
 	Volumes       []volumeRange `env:"-" placeholder:"N[-M]" help:"Import only these volume ids."`
 	DryRun        bool          `env:"-" help:"Read and check every file, and report what would be refused. It needs no cluster."`
-	Drop          []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
+	Drop          []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their expiry, or without the Seaweed- headers for which they are otherwise refused."`
 	SourceStopped bool          `env:"-" help:"SeaweedFS is stopped and will not serve these directories again, so their replicas count as read-only."`
 	Switch        bool          `env:"-" help:"Serve a volume from this cluster although a replica is writable or not imported, or a file was refused."`
 	LiveIDs       string        `name:"live-ids" env:"-" type:"rawpath" placeholder:"FILE" help:"All ids that the application has, or - for standard input. A file that some replicas lack after a vacuum is kept if it is listed, and otherwise left out."`

@@ -120,6 +120,9 @@ func printOverview(overview *statuspage.Overview) error {
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
 	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount+storage.UnavailableCopyCount)
 
+	if err := printLargestCollections(storage.Collections); err != nil {
+		return err
+	}
 	t := newTable("LANE", "METADATA NODE", "STATE", "APPLIED", "WAL", "VERSION")
 	for _, node := range overview.Metadata {
 		if report := node.Report; report == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // CollectionsConflictKey is the conflict key of ConfigureCollection.
@@ -55,6 +56,13 @@ func (t transition) configureCollection(command *ConfigureCollection) error {
 	settings.Revision = max(collections.Revision(), command.BaseRevision) + 1
 	t.collections.Store(collections.Merge(settings))
 	return nil
+}
+
+// classifyImport sets the class of an imported volume that has none. A recorded delete may have created its state before any importer.
+func (t transition) classifyImport(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
+	if settings := t.collections.Load().Get(request.Collection); request.Action == protocol.ChangeImportRequest_OPEN && state.Class == nil && !state.IsSwitched {
+		state.Class = collection.Class{Collection: settings.GetName(), IsPrivate: settings.GetIsPrivate()}.Encode()
+	}
 }
 
 // checkClass keeps a volume from having another privacy than its collection.

@@ -4,6 +4,9 @@ import (
 	"math/bits"
 )
 
+// maxImportMarkCount bounds the record of an import volume. Further files go to another one.
+const maxImportMarkCount = 1024
+
 // publishExpiringGrant records the expiry of keys with their grant, so no key is ever assigned without one.
 // It changes the epoch, which takes the marks to the catalogs of the replicas.
 func (t transition) publishExpiringGrant(previous *Volume, granted KeyRange, command *GrantKeyRanges) {

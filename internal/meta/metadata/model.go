@@ -45,7 +45,7 @@ type Volume struct {
 	Secret [fileid.SecretSize]byte
 	// Format is the cluster version at the creation of the volume.
 	Format version.Cluster
-	// Class never changes.
+	// Class never changes, except as in protocol.ImportState.
 	Class       collection.Class
 	ExpiryMarks collection.Marks
 	// KeepsUncommitted is set if the log may have lost commits of the volume, so that a stored file

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -110,6 +111,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	if err != nil {
 		return ImportResult{Err: err}
 	}
+	t.classifyImport(state, request)
 	// A recovery may have found an archive that is newer than the state.
 	state.ArchiveCount = max(state.ArchiveCount, uint32(len(archives)))
 	if canArchive && command.NewPart != nil && len(state.DeletedKeys) > max(len(previous.GetDeletedKeys()), MaxRecordedDeleteCount) {
@@ -120,6 +122,9 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		result.LastPart = parts[len(parts)-1].ID
 	}
 	if len(parts) == 0 || request.Action == protocol.ChangeImportRequest_ADD_PART && request.Part >= result.LastPart {
+		if command.NewPart != nil {
+			command.NewPart.Class = state.Class
+		}
 		if result.Err = t.createVolume(command.NewPart, state); result.Err != nil {
 			return result
 		}
@@ -127,7 +132,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	}
 	t.storeImportState(parts, state)
 	if request.Action == protocol.ChangeImportRequest_GRANT_KEYS {
-		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part)
+		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part, request.ExpiresAtUnix)
 	}
 	return result
 }
@@ -135,6 +140,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 func (t transition) storeImportState(parts []*Volume, state *protocol.ImportState) {
 	for _, part := range parts {
 		updated := part.cloneNextEpoch()
+		updated.Class = collection.DecodeClass(state.Class)
 		if updated.Import = state; state.Revision != part.Import.Revision {
 			t.publishVolume(part, updated)
 		} else {
@@ -195,14 +201,20 @@ func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportReq
 	return nil
 }
 
-func (t transition) grantPartKeys(source, id uint32) (fileid.ID, error) {
+func (t transition) grantPartKeys(source, id uint32, expiresAtUnix int64) (fileid.ID, error) {
 	previous, _, err := t.lookUpVolume(id)
-	if err != nil || previous.Import.GetSource() != source || !previous.TakesImportedFiles() || previous.NextKey > fileid.KeyLimit-fileid.MaxBatchCount {
+	if err != nil || previous.Import.GetSource() != source || !previous.TakesImportedFiles() || previous.NextKey > fileid.KeyLimit-fileid.MaxBatchCount ||
+		len(previous.ExpiryMarks) >= maxImportMarkCount {
 		return fileid.ID{}, ErrVolumeSealed
 	}
 	part := *previous
 	part.NextKey += fileid.MaxBatchCount
-	t.storeVolume(id, &part)
+	if expiresAtUnix == 0 {
+		t.storeVolume(id, &part)
+	} else {
+		part.Epoch, part.ExpiryMarks = part.Epoch+1, part.ExpiryMarks.AddRange(previous.NextKey, part.NextKey, expiresAtUnix)
+		t.publishVolume(previous, &part)
+	}
 	return fileid.NewSigner(id, part.Secret[:]).Sign(previous.NextKey, fileid.MaxBatchCount), nil
 }
 

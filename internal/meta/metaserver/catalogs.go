@@ -21,9 +21,9 @@ func (s *Server) listReachableServers() []*metadata.Server {
 	return slices.DeleteFunc(slices.Clone(s.state.Servers()), func(server *metadata.Server) bool { return !s.liveness.IsReachable(server.ID) })
 }
 
-// persistImportSettings returns once two volume servers have the settings, or one if no other is reachable.
+// persistSettings returns once two volume servers have the settings, or one if no other is reachable.
 // A recovery takes the newest settings of any server.
-func (s *Server) persistImportSettings(ctx context.Context) error {
+func (s *Server) persistSettings(ctx context.Context) error {
 	servers := s.state.Servers()
 	requiredCount := min(replicaset.Quorum, len(servers), max(len(s.listReachableServers()), 1))
 	if err := s.persistCatalogs(ctx, servers, requiredCount); err != nil {

@@ -26,7 +26,7 @@ func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol
 	if err := s.configureCollection(ctx, request); err != nil {
 		return nil, err
 	}
-	return s.state.Collections().Find(name), s.persistImportSettings(ctx)
+	return s.state.Collections().Find(name), s.persistSettings(ctx)
 }
 
 func (s *Server) configureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) error {
@@ -42,6 +42,25 @@ func (s *Server) configureCollection(ctx context.Context, request *protocol.Conf
 		return rpc.Errorf(rpc.InvalidArgument, "%w", refusal)
 	}
 	return err
+}
+
+// prepareImportClass creates the collection of request. Before the finalize, it removes the collection and refuses an expiry.
+func (s *Server) prepareImportClass(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	if request.Collection == "" && request.ExpiresAtUnix == 0 {
+		return nil
+	}
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return err
+	}
+	switch err := s.state.CheckFinalized(); {
+	case err != nil && request.ExpiresAtUnix != 0:
+		return rpc.Errorf(rpc.InvalidArgument, "import a file with a TTL: %w", err)
+	case err != nil:
+		request.Collection = ""
+	case request.Collection != "" && s.state.Collections().Get(request.Collection) == nil:
+		return s.configureCollection(ctx, &protocol.ConfigureCollectionRequest{Name: request.Collection, Creates: true})
+	}
+	return nil
 }
 
 func (s *Server) serveGetCollection(ctx context.Context, request *protocol.CollectionName) (*protocol.Collection, error) {

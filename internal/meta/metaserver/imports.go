@@ -57,7 +57,7 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 	if err, isRefused := result.Value.(error); isRefused {
 		return nil, convertImportError(err)
 	}
-	return s.state.ImportSettings(), s.persistImportSettings(ctx)
+	return s.state.ImportSettings(), s.persistSettings(ctx)
 }
 
 func (s *Server) catchUpConfirmed(ctx context.Context) error {
@@ -100,7 +100,7 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	} else if result.Err != nil {
 		return nil, convertImportError(result.Err)
 	}
-	response := &protocol.ChangeImportResponse{LastPart: result.LastPart}
+	response := &protocol.ChangeImportResponse{LastPart: result.LastPart, ExpiresAtUnix: request.ExpiresAtUnix}
 	switch batch := result.Batch; request.Action {
 	case protocol.ChangeImportRequest_GRANT_KEYS:
 		response.Batch = batch.String()
@@ -121,6 +121,9 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		return nil, err
 	}
 	if err := read.checkImportChange(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := s.prepareImportClass(ctx, request); err != nil {
 		return nil, err
 	}
 	command := &metadata.ChangeImport{Request: request}

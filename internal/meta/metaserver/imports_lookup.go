@@ -32,7 +32,7 @@ func (s *Server) serveLookupImport(ctx context.Context, request *protocol.Lookup
 	for _, part := range response.Parts {
 		if request.IncludesBitmaps {
 			states, _ := s.state.GetFileStates(part.Volume, 0) // An import volume that was just dropped has no files.
-			part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
+			part.Committed, part.Deleted, part.ExpiryMarks = states.GetCommitted(), states.GetDeleted(), states.GetVolume().GetExpiryMarks()
 		}
 	}
 	if request.NeedleKey != nil || request.ArchiveIndex != nil {

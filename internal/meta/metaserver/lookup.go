@@ -161,7 +161,7 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 	if locations = append(locations, s.state.ListLocationsByRecency(unreachable)...); len(locations) == 0 {
 		return nil, readstate.RefuseLost.Refusal(volume.ID)
 	}
-	return &protocol.LookupResponse{Locations: locations}, nil
+	return &protocol.LookupResponse{Locations: locations, Class: volume.Class.Encode()}, nil
 }
 
 func (s *Server) serveLookupFiles(ctx context.Context, request *protocol.LookupFilesRequest) (*protocol.LookupFilesResponse, error) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -87,7 +86,7 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	}
 	if p.file == 0 {
 		content := io.NewSectionReader(bytes.NewReader(p.encoded), 0, int64(len(p.encoded)))
-		if p.file, _, err = s.writer.upload(ctx, content, client.Attributes{}, s.addGarbage); err != nil {
+		if p.file, _, err = s.writer.upload(ctx, content, Attributes{}, s.addGarbage); err != nil {
 			return err
 		}
 	}

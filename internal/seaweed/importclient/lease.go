@@ -44,7 +44,7 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 	l := &lease{cluster: c, volume: volume, session: rand.Uint64() | 1}
 	_, err = callMetadata(ctx, c, protocol.ChangeImport, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_OPEN, Source: volume, Session: l.session, PreviousSession: state.GetSession(),
-		Owner: options.Owner, PartSizeBytes: getPartSize(options.ExpectedBytes),
+		Owner: options.Owner, Collection: options.Collection, PartSizeBytes: getPartSize(options.ExpectedBytes),
 	})
 	if rpc.CodeOf(err) == rpc.Conflict {
 		err = ErrBusy

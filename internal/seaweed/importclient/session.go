@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -24,7 +25,19 @@ type Options struct {
 	Owner string
 	// ExpectedBytes is the size of the files to save, for which space is reserved.
 	ExpectedBytes uint64
+	// Collection gets the files, unless the volume has a collection already or is cut over.
+	Collection string
 }
+
+// Attributes are stored with a file.
+type Attributes struct {
+	client.Attributes
+	// ExpiresAtUnix is 0 for a file that does not expire. Each distinct value takes a range of keys.
+	ExpiresAtUnix int64
+}
+
+// ErrExpiringOverwrite refuses a version that would be deleted with the one that it supersedes.
+var ErrExpiringOverwrite = errors.New("the file has a TTL, and was overwritten at SeaweedFS after the cutover")
 
 // Session changes the map of one volume. Its changes take effect at a commit. It is safe for
 // concurrent use, except for calls on the same key.
@@ -64,7 +77,7 @@ func (c *Cluster) Open(ctx context.Context, volume uint32, options Options) (*Se
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{lease: acquired, writer: partWriter{lease: acquired}, changes: map[uint64]needlemap.Entry{}}
+	s := &Session{lease: acquired, writer: partWriter{lease: acquired, grants: map[int64]*grant{}, expiryMarks: map[uint32]collection.Marks{}}, changes: map[uint64]needlemap.Entry{}}
 	s.SetExpectedBytes(options.ExpectedBytes)
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s.cancel = cancel
@@ -98,6 +111,7 @@ func (s *Session) load(ctx context.Context) error {
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
 	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
+	s.loadExpiries(response.Parts)
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && s.mapFile != 0 {
 		// The last session may have ended before its map reached the catalogs.
@@ -229,11 +243,14 @@ func (s *Session) mergeChangesLocked() []needlemap.Entry {
 // if the id is known to be deleted through this cluster. If verify, which may be nil, refuses the saved content, the entry stays as it was.
 // chunks are the files from which content was joined, which a delete of the id deletes too.
 func (s *Session) Save(
-	ctx context.Context, key uint64, cookie uint32, stamp Stamp, content *io.SectionReader, attributes client.Attributes,
+	ctx context.Context, key uint64, cookie uint32, stamp Stamp, content *io.SectionReader, attributes Attributes,
 	verify func(client.FileInfo) error, chunks ...fileid.Needle,
 ) (client.FileInfo, error) {
 	if s.IsDeleted(key, cookie) {
 		return client.FileInfo{}, ErrDeleted
+	}
+	if s.supersedesExpiringFile(key, cookie) {
+		return client.FileInfo{}, ErrExpiringOverwrite
 	}
 	file, info, err := s.writer.upload(ctx, content, attributes, s.addGarbage)
 	if err != nil {
@@ -245,7 +262,7 @@ func (s *Session) Save(
 		err = verify(info)
 	}
 	if list := needlemap.EncodeChunkList(chunks); err == nil && len(list) > 0 {
-		entry.ChunkList, _, err = s.writer.upload(ctx, io.NewSectionReader(bytes.NewReader(list), 0, int64(len(list))), client.Attributes{}, s.addGarbage)
+		entry.ChunkList, _, err = s.writer.upload(ctx, io.NewSectionReader(bytes.NewReader(list), 0, int64(len(list))), Attributes{}, s.addGarbage)
 	}
 	if err != nil {
 		s.addGarbage(file)

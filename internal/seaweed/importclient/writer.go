@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -33,22 +35,29 @@ type partWriter struct {
 	mutex  sync.Mutex
 	part   uint32
 	isFull bool
-	// next is the next id of the last grant, and is used up once its index reaches its count.
+	// grants has the last grant for each expiry.
+	grants map[int64]*grant
+	// expiryMarks has those of each part.
+	expiryMarks map[uint32]collection.Marks
+}
+
+type grant struct {
+	// next is the next id, and is used up once its index reaches its count.
 	next  fileid.ID
 	token string
 }
 
 // upload returns the packed file. It calls abandon for each file whose upload failed but may be committed.
 func (w *partWriter) upload(
-	ctx context.Context, content *io.SectionReader, attributes client.Attributes, abandon func(file uint64),
+	ctx context.Context, content *io.SectionReader, attributes Attributes, abandon func(file uint64),
 ) (file uint64, info client.FileInfo, err error) {
 	for range maxUploadAttemptCount {
-		id, token, grantErr := w.takeID(ctx, content.Size())
+		id, token, grantErr := w.takeID(ctx, content.Size(), attributes.ExpiresAtUnix)
 		if grantErr != nil {
 			return 0, info, grantErr
 		}
 		file = protocol.PackFile(id.Volume, id.Key())
-		info, err = w.lease.cluster.store.Put(ctx, client.Assignment{ID: id.String(), Token: token}, io.NewSectionReader(content, 0, content.Size()), attributes)
+		info, err = w.lease.cluster.store.Put(ctx, client.Assignment{ID: id.String(), Token: token}, io.NewSectionReader(content, 0, content.Size()), attributes.Attributes)
 		if err == nil {
 			w.remainingBytes.Add(-content.Size())
 			return file, info, nil
@@ -75,25 +84,26 @@ func (w *partWriter) discardGrant(failed fileid.ID, isFull bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isFull = w.isFull || isFull && failed.Volume == w.part
-	if failed.Volume == w.next.Volume && (isFull || failed.BaseKey == w.next.BaseKey) {
-		w.next = fileid.ID{}
-	}
+	maps.DeleteFunc(w.grants, func(_ int64, g *grant) bool {
+		return failed.Volume == g.next.Volume && (isFull || failed.BaseKey == g.next.BaseKey)
+	})
 }
 
-func (w *partWriter) takeID(ctx context.Context, size int64) (id fileid.ID, token string, err error) {
+func (w *partWriter) takeID(ctx context.Context, size, expiresAtUnix int64) (id fileid.ID, token string, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.next.BatchIndex == w.next.BatchCount {
-		if err := w.grantKeys(ctx, size); err != nil {
+	if g := w.grants[expiresAtUnix]; g == nil || g.next.BatchIndex == g.next.BatchCount {
+		if err := w.grantKeys(ctx, size, expiresAtUnix); err != nil {
 			return id, "", fmt.Errorf("get keys for volume %d: %w", w.lease.volume, err)
 		}
 	}
-	id = w.next
-	w.next.BatchIndex++
-	return id, w.token, nil
+	g := w.grants[expiresAtUnix]
+	id = g.next
+	g.next.BatchIndex++
+	return id, g.token, nil
 }
 
-func (w *partWriter) grantKeys(ctx context.Context, size int64) (err error) {
+func (w *partWriter) grantKeys(ctx context.Context, size, expiresAtUnix int64) (err error) {
 	for range maxUploadAttemptCount {
 		var response *protocol.ChangeImportResponse
 		if w.isFull {
@@ -105,10 +115,9 @@ func (w *partWriter) grantKeys(ctx context.Context, size int64) (err error) {
 			}
 			w.part = response.LastPart
 		}
-		response, err = w.lease.change(ctx, &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_GRANT_KEYS, Part: w.part})
+		response, err = w.lease.change(ctx, &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_GRANT_KEYS, Part: w.part, ExpiresAtUnix: expiresAtUnix})
 		if w.isFull = rpc.CodeOf(err) == rpc.Sealed; err == nil {
-			w.token = response.Token
-			w.next, err = fileid.Parse(response.Batch)
+			err = w.addGrant(response, expiresAtUnix)
 		}
 		if !w.isFull {
 			break

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
@@ -95,7 +96,7 @@ func (f *file) isExpired() bool { return f.TTL > 0 && time.Since(f.getUploadTime
 func (p *pass) deleteFile(key uint64, f *file) {
 	isApplied := !f.held.isKnown || f.version.isBetterEvidence(f.held.stamp)
 	if f.held.IsLive {
-		isExpiredCopy := f.version.hasEqualCounts(f.held.stamp) // It was imported without its TTL.
+		isExpiredCopy := f.version.hasEqualCounts(f.held.stamp) // It expires by the clocks of the cluster, or was imported without its TTL.
 		isApplied = !isExpiredCopy && p.recordDifference(f.replicaName, key, f.held, observation{stamp: f.version})
 	}
 	if isApplied {
@@ -152,8 +153,6 @@ func (p *pass) importFile(ctx context.Context, f *file) error {
 // saveFile makes f the version of its key.
 func (p *pass) saveFile(ctx context.Context, f *file, size int64) error {
 	switch {
-	case f.TTL > 0 && !p.options.DropsTTL:
-		return fmt.Errorf("the file %w", newTTLError(f.TTL))
 	case len(f.Headers) > 0 && !p.options.DropsHeaders:
 		return fmt.Errorf("the file has the Seaweed- headers %.200s, which Smalti does not store; --drop headers imports it without them", f.Headers)
 	case f.IsManifest():
@@ -169,18 +168,18 @@ func (p *pass) saveFile(ctx context.Context, f *file, size int64) error {
 	})
 }
 
-func newTTLError(ttl time.Duration) error {
-	return fmt.Errorf("has a TTL of %s, and files in Smalti do not expire; --drop ttl imports what has not expired yet", ttl)
-}
-
 // save uploads content, and checks that the servers have computed the size and the checksum of the source.
 func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, attributes client.Attributes, getChecksum func() uint32) error {
 	if attributes.Timestamp = time.Unix(f.ModifiedAt, 0); f.ModifiedAt == 0 {
 		attributes.Timestamp = f.getUploadTime()
 	}
 	p.prepareChange()
+	stored := importclient.Attributes{Attributes: attributes}
+	if f.TTL > 0 && !p.options.DropsTTL {
+		stored.ExpiresAtUnix = collection.ComputeImportExpiry(f.getUploadTime(), f.TTL)
+	}
 	var mismatch error
-	info, err := p.session.Save(ctx, f.Key, f.Cookie, f.version.encode(), content, attributes, func(info client.FileInfo) error {
+	info, err := p.session.Save(ctx, f.Key, f.Cookie, f.version.encode(), content, stored, func(info client.FileInfo) error {
 		if expected := formatChecksum(getChecksum()); info.Size != content.Size() || info.ETag != expected {
 			mismatch = fmt.Errorf("the cluster saved %d bytes with checksum %s, expected %d with %s", info.Size, info.ETag, content.Size(), expected)
 		}
@@ -189,7 +188,7 @@ func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, att
 	switch {
 	case errors.Is(err, importclient.ErrDeleted):
 		return nil
-	case mismatch != nil || errors.Is(err, client.ErrTooLarge):
+	case mismatch != nil || errors.Is(err, client.ErrTooLarge) || errors.Is(err, importclient.ErrExpiringOverwrite):
 		return err
 	case err != nil:
 		return clusterError{fmt.Errorf("save %s: %w", f.subject.ID, err)}

@@ -58,7 +58,7 @@ type Options struct {
 	ForcesSwitch bool
 	// IsSourceStopped states that no SeaweedFS process changes the replicas any more, so they count as read-only.
 	IsSourceStopped bool
-	// DropsTTL and DropsHeaders import a file without that property instead of refusing it.
+	// DropsTTL and DropsHeaders import a file without that property. Otherwise it keeps its expiry, or is refused for its headers.
 	DropsTTL, DropsHeaders bool
 	// LiveIDs decides whether a file exists that some replicas lack after a vacuum. New sorts its slices.
 	LiveIDs LiveIDs

@@ -99,9 +99,6 @@ func (im *Importer) openReplicas(j *job) (replicas []replica, failures []error) 
 	// The preferred replica is opened last, so that it is not behind the others if the volume is in use.
 	for _, source := range slices.Backward(j.sources) {
 		opened, err := format.OpenReplica(source.Location)
-		if err == nil && opened.TTL > 0 && !im.options.DropsTTL {
-			err = errors.Join(fmt.Errorf("%s: the volume %w", source.BasePath, newTTLError(opened.TTL)), opened.Close())
-		}
 		if err != nil {
 			failures = append(failures, err)
 			continue

@@ -54,7 +54,7 @@ func (p *pass) readBack(ctx context.Context) error {
 }
 
 func (p *pass) compareFile(ctx context.Context, id fileid.Needle, version stamp) error {
-	saved, err := p.store.Get(ctx, id.String())
+	saved, err := p.store.GetRangeAsOwner(ctx, id.String(), 0, -1)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
@@ -23,7 +24,7 @@ type session interface {
 	Entries() iter.Seq[importclient.Entry]
 	SetExpectedBytes(byteCount uint64)
 	Save(ctx context.Context, key uint64, cookie uint32, stamp importclient.Stamp, content *io.SectionReader,
-		attributes client.Attributes, verify func(client.FileInfo) error, chunks ...fileid.Needle) (client.FileInfo, error)
+		attributes importclient.Attributes, verify func(client.FileInfo) error, chunks ...fileid.Needle) (client.FileInfo, error)
 	SetStamp(key uint64, stamp importclient.Stamp)
 	Delete(key uint64, stamp importclient.Stamp)
 	Commit(ctx context.Context, options importclient.CommitOptions) error
@@ -36,8 +37,12 @@ func (im *Importer) openClusterSession(ctx context.Context, j *job) (session, er
 	for _, source := range j.sources {
 		directory = min(directory, source.BasePath)
 	}
+	name, err := collection.ParseName(j.result.Collection)
+	if err != nil {
+		im.Report(Warning{Volume: j.volumeID, Path: directory, Cause: "its files go to the default collection, because the " + err.Error()})
+	}
 	return im.cluster.Open(ctx, j.volumeID, importclient.Options{
-		Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size),
+		Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size), Collection: name,
 	})
 }
 
@@ -78,10 +83,10 @@ func (s *drySession) Entries() iter.Seq[importclient.Entry] {
 }
 
 func (s *drySession) Save(_ context.Context, key uint64, cookie uint32, stamp importclient.Stamp, _ *io.SectionReader,
-	attributes client.Attributes, _ func(client.FileInfo) error, _ ...fileid.Needle,
+	attributes importclient.Attributes, _ func(client.FileInfo) error, _ ...fileid.Needle,
 ) (client.FileInfo, error) {
 	s.put(importclient.Entry{Key: key, Cookie: cookie, Stamp: stamp})
-	return client.FileInfo{Attributes: attributes, ModifiedAt: attributes.Timestamp}, nil
+	return client.FileInfo{Attributes: attributes.Attributes, ModifiedAt: attributes.Timestamp}, nil
 }
 
 func (s *drySession) SetStamp(key uint64, stamp importclient.Stamp) {

@@ -46,13 +46,13 @@ func TestForwardedDeleteSucceedsOnlyWithARecord(t *testing.T) {
 
 func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
 	cachingService, c := startService(t, liveEntry)
-	_, err := cachingService.Open(t.Context(), testNeedle, blobapi.Range{})
+	_, err := cachingService.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 	require.NoError(t, err)
 
 	c.unconfirmedPart = testPart
 	service := New(c, c, nil)
 	defer service.Close()
-	_, err = service.Open(t.Context(), testNeedle, blobapi.Range{})
+	_, err = service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 	require.ErrorIs(t, err, importphase.ErrSuspended)
 	_, err = service.Delete(t.Context(), testNeedle)
 	require.ErrorIs(t, err, importphase.ErrSuspended)
@@ -65,7 +65,7 @@ func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
 
 	c.state = c.state.CloneWithoutDeletes()
 	c.state.Revision, c.state.DeletedKeys, c.state.DeletedCookies = 1, []uint64{testNeedle.Key}, []uint32{testNeedle.Cookie}
-	_, err = cachingService.Open(t.Context(), testNeedle, blobapi.Range{})
+	_, err = cachingService.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 	require.ErrorIs(t, err, errDeleted)
 }
 
@@ -99,7 +99,7 @@ func (partitionedCluster) LookupImport(ctx context.Context, _ *protocol.LookupIm
 func TestPartitionedServerRefusesADeleteWithinOneSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, c := startService(t, liveEntry)
-		_, err := service.Open(t.Context(), testNeedle, blobapi.Range{})
+		_, err := service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 		require.NoError(t, err)
 		service.metadata = partitionedCluster{c}
 		cached, _ := service.getCachedVolume(testNeedle.Volume)

@@ -75,9 +75,14 @@ func (s *Service) changeImport(ctx context.Context, request *protocol.ChangeImpo
 	return err
 }
 
-// Open is blobapi.Backend.OpenFile.
-func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (file blobapi.File, err error) {
+// Open is blobapi.Backend.OpenFile. authorize decides whether the caller may read the files of a class.
+func (s *Service) Open(
+	ctx context.Context, needle fileid.Needle, expected blobapi.Range, authorize func(*protocol.VolumeClass) error,
+) (file blobapi.File, err error) {
 	err = s.getLocalRouter().followRoute(ctx, needle, func(r route) (isFinal bool, err error) {
+		if err := authorize(r.class); err != nil {
+			return true, err
+		}
 		if r.isDeleted {
 			return true, errDeleted
 		}

@@ -132,7 +132,7 @@ func TestReadWaitsForOneBarrier(t *testing.T) {
 	guarded := liveEntry
 	guarded.Superseded = protocol.PackFile(testPart, 49)
 	service, c := startService(t, guarded)
-	_, err := service.Open(t.Context(), testNeedle, blobapi.Range{})
+	_, err := service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 	require.NoError(t, err)
 	require.Equal(t, 1, c.barrierCount)
 }
@@ -142,7 +142,7 @@ func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
 	entry.File = protocol.PackFile(testPart-1, 50)
 	service, c := startService(t, entry)
 	requireCodes := func(readCode, deleteCode rpc.Code) {
-		_, readErr := service.Open(t.Context(), testNeedle, blobapi.Range{})
+		_, readErr := service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
 		_, deleteErr := service.Delete(t.Context(), testNeedle)
 		require.Equal(t, []rpc.Code{readCode, deleteCode}, []rpc.Code{rpc.CodeOf(readErr), rpc.CodeOf(deleteErr)})
 	}
@@ -164,3 +164,5 @@ func TestTombstonesOfAnEarlierCutoverSuspendTheCurrentOne(t *testing.T) {
 	require.True(t, c.settings.IsSuspended)
 	require.True(t, c.settings.SuspendsCutovers)
 }
+
+func permitRead(*protocol.VolumeClass) error { return nil }

@@ -20,8 +20,8 @@ const pageMemory = 32 << 10
 
 // Parts implements Files. It relays the calls for an import volume on other servers, which only a volume with several import volumes has.
 type Parts struct {
-	// OpenDownload calls open, and returns its file with the memory for sending it to a client.
-	OpenDownload func(open func() (*read.File, error)) (blobapi.File, error)
+	// OpenDownload opens a local file, with the memory for sending it to a client.
+	OpenDownload func(ctx context.Context, local *replica.Replica, key uint32, barrier *metaclient.Barrier) (blobapi.File, error)
 
 	Manager *replica.Manager
 	Reads   *read.Service
@@ -63,7 +63,7 @@ func (p *Parts) WaitForBarrier(ctx context.Context) (*metaclient.Barrier, error)
 // OpenFile implements Files.
 func (p *Parts) OpenFile(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
 	if local := p.Manager.Get(id.Volume); local != nil {
-		return p.OpenDownload(func() (*read.File, error) { return p.Reads.NewReader(local).OpenAfter(ctx, id.Key(), barrier) })
+		return p.OpenDownload(ctx, local, id.Key(), barrier)
 	}
 	return openBuffered(p.Buffers, protocol.MaxInlineSize, bufferpool.ShareStream, func() (source, error) { return p.openRemote(ctx, id, expected) })
 }
@@ -167,7 +167,7 @@ func (f *remoteFile) GetInfo() blobapi.FileInfo {
 	info := f.last.Info
 	return blobapi.FileInfo{
 		Attributes: blobapi.Attributes{Name: info.GetName(), ContentType: info.GetContentType(), ModifiedAt: info.GetModifiedAtUnix()},
-		Size:       int64(info.GetSize()), Checksum: info.GetChecksum(),
+		Size:       int64(info.GetSize()), Checksum: info.GetChecksum(), CacheControl: info.GetCacheControl(),
 	}
 }
 

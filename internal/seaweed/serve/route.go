@@ -24,6 +24,7 @@ type route struct {
 	oldMasters []string
 	// isDeleted is set if the delete of the file is recorded.
 	isDeleted bool
+	class     *protocol.VolumeClass
 }
 
 // isSame reports whether r and other give the same answers.
@@ -39,7 +40,7 @@ func (s *Service) findRoute(ctx context.Context, needle fileid.Needle) (route, e
 	// Only the metadata nodes search the archives.
 	if volume, state := s.getCachedVolume(needle.Volume); volume != nil && state.ArchiveCount == 0 && !s.metadata.GetImportSettings().GetSuspendsCutovers() {
 		phase := importphase.Volume{Source: needle.Volume, Phase: importphase.CutOver}
-		return route{Volume: phase, mapped: volume, isDeleted: state.HasDeleted(needle.Key, needle.Cookie)}, nil
+		return route{Volume: phase, mapped: volume, class: state.Class, isDeleted: state.HasDeleted(needle.Key, needle.Cookie)}, nil
 	}
 	return s.lookUpRoute(ctx, needle)
 }
@@ -70,7 +71,7 @@ func (s *Service) lookUpVolume(ctx context.Context, needle fileid.Needle, knownM
 	if err != nil {
 		return route{}, nil, err
 	}
-	return route{Volume: importphase.Classify(needle.Volume, response), oldMasters: response.Settings.GetOldMasters(), isDeleted: response.IsDeleted}, response, nil
+	return route{Volume: importphase.Classify(needle.Volume, response), oldMasters: response.Settings.GetOldMasters(), isDeleted: response.IsDeleted, class: response.State.GetClass()}, response, nil
 }
 
 // lookUpRoute is linearizable.

@@ -27,8 +27,8 @@ type readAccess struct {
 	token string
 	// reservedCollection is set only for a caller with the privilege of a client.
 	reservedCollection string
-	// isForDelete is set for the conditions of an authorized delete, which return no content.
-	isForDelete bool
+	// needsNoToken is set for the conditions of an authorized delete, which return no content.
+	needsNoToken bool
 }
 
 func (s *Server) getHTTPAccess(r *http.Request) (readAccess, error) {
@@ -72,7 +72,7 @@ func (s *Server) checkDeletable(ctx context.Context, id fileid.ID, reservedColle
 	return checkReservedCollection(id, local.Volume().Class.GetCollection(), reservedCollection)
 }
 
-// openFile also returns the result of authorizeRead. It does not distinguish an id that was never issued from a file that was never saved.
+// openFile also returns the result of formatCacheControl. It does not distinguish an id that was never issued from a file that was never saved.
 func (s *Server) openFile(ctx context.Context, id fileid.ID, access readAccess) (_ *read.File, cacheControl string, err error) {
 	local, err := s.manager.Resolve(ctx, id.Volume)
 	if err != nil {
@@ -92,27 +92,37 @@ func (s *Server) openFile(ctx context.Context, id fileid.ID, access readAccess) 
 	isSameFile := func(other fileid.ID) bool {
 		return !other.IsNeedle && other.Volume == id.Volume && other.Key() == id.Key()
 	}
+	// Only nodes and importers can sign the ids of an import volume. Users read its files through openImported.
+	access.needsNoToken = access.needsNoToken || local.Volume().Import != nil
 	validUntil, err := s.authorizeRead(id, class, access, isSameFile)
 	if err != nil {
 		return nil, "", err
 	}
-	if expiresAtUnix, expires := collection.Marks(local.Volume().ExpiryMarks).FindExpiry(id.Key()); expires {
+	return s.openUnexpired(ctx, local, id.Key(), barrier, validUntil)
+}
+
+// openUnexpired opens a file for a caller whose permission ends at validUntil.
+func (s *Server) openUnexpired(
+	ctx context.Context, local *replica.Replica, key uint32, barrier *metaclient.Barrier, validUntil time.Time,
+) (_ *read.File, cacheControl string, err error) {
+	volume := local.Volume()
+	if expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(key); expires {
 		expiresAt := time.Unix(expiresAtUnix, 0)
 		if validUntil = selectEarlier(validUntil, expiresAt); !time.Now().Before(expiresAt) {
 			// This server's clock only prompts the question. A new barrier brings the answer.
-			if barrier, err = nil, s.expireFile(ctx, id); err != nil {
+			if barrier, err = nil, s.expireFile(ctx, volume.Id, key); err != nil {
 				return nil, "", err
 			}
 		}
 	}
-	file, err := s.reads.NewReader(local).OpenAfter(ctx, id.Key(), barrier)
-	return file, s.formatCacheControl(class, validUntil), err
+	file, err := s.reads.NewReader(local).OpenAfter(ctx, key, barrier)
+	return file, s.formatCacheControl(volume.Class, validUntil), err
 }
 
-func (s *Server) expireFile(ctx context.Context, id fileid.ID) error {
+func (s *Server) expireFile(ctx context.Context, volume, key uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	return s.session.ExpireFile(ctx, id.Volume, id.Key())
+	return s.session.ExpireFile(ctx, volume, key)
 }
 
 // selectEarlier takes a zero time as no limit.
@@ -128,7 +138,7 @@ func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access
 	if err := checkReservedCollection(id, class.GetCollection(), access.reservedCollection); err != nil {
 		return validUntil, err
 	}
-	if !class.GetIsPrivate() || access.reservedCollection != "" || access.isForDelete {
+	if !class.GetIsPrivate() || access.reservedCollection != "" || access.needsNoToken {
 		return validUntil, nil
 	}
 	if access.token == "" {
@@ -147,6 +157,8 @@ func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access
 	return claims.ExpiresAt, nil
 }
 
+const privateNoStore = "private, no-store"
+
 // formatCacheControl returns "" if the setting of the node that replies to the user applies.
 func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil time.Time) string {
 	settings := s.session.GetCollections().Find(class.GetCollection())
@@ -164,7 +176,7 @@ func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil time
 	case !class.GetIsPrivate():
 		return blobapi.NewCacheControl(maxAge)[0]
 	case maxAge == 0:
-		return "private, no-store"
+		return privateNoStore
 	}
 	return "private, max-age=" + strconv.FormatInt(int64(maxAge/time.Second), 10)
 }

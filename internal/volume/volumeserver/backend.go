@@ -31,6 +31,9 @@ func (s *Server) SaveFile(ctx context.Context, request *blobapi.Upload) (info bl
 	if err != nil {
 		return info, err
 	}
+	if err := request.Class.CheckAssigned(local.Volume().Class); err != nil {
+		return info, err
+	}
 	share := bufferpool.ShareRequest
 	if request.Request.ContentLength > protocol.MaxInlineSize {
 		share = bufferpool.ShareStream

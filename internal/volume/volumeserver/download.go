@@ -37,30 +37,24 @@ func (s *Server) OpenFile(r *http.Request, id fileid.ID, expected blobapi.Range)
 	if err != nil {
 		return nil, err
 	}
-	var cacheControl string
-	file, err := s.openDownload(func() (file *read.File, err error) {
-		file, cacheControl, err = s.openFile(r.Context(), id, access)
-		return file, err
-	})
+	file, err := s.reserveDownload(func() (*read.File, string, error) { return s.openFile(r.Context(), id, access) })
 	if errors.Is(err, replica.ErrReserved) {
 		return s.openImported(r.Context(), id, access, expected)
-	} else if err == nil {
-		file.(*download).cacheControl = cacheControl
 	}
 	return file, err
 }
 
-// openDownload reserves memory, and then calls open.
-func (s *Server) openDownload(open func() (*read.File, error)) (blobapi.File, error) {
+// reserveDownload reserves memory, and then calls open.
+func (s *Server) reserveDownload(open func() (_ *read.File, cacheControl string, _ error)) (blobapi.File, error) {
 	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}
-	file, err := open()
+	file, cacheControl, err := open()
 	if err != nil {
 		s.readBuffers.Unreserve(readMemory)
 		return nil, err
 	}
-	d := &download{File: file, buffers: s.readBuffers, reservedBytes: readMemory}
+	d := &download{File: file, buffers: s.readBuffers, reservedBytes: readMemory, cacheControl: cacheControl}
 	if file.Info.Size > readMemory {
 		share := bufferpool.ShareStream
 		if file.Info.Size <= storage.MaxReadLength {
