@@ -91,7 +91,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 		for _, member := range current.Volume().Replicas {
 			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.MatchesCatalog(d, volume) {
 				id := storage.ReplicaID{Volume: volume.Id, Replica: member.Id}
-				if !current.origin.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
+				if !current.origin.wasOpenedDuringMove && m.session.HasSyncedWithin(maxRetirementLag) {
 					d.observedRetirements.Store(id, nil)
 				}
 				d.retireLocked(id)
@@ -141,8 +141,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		replica.origin.isOriginal.Store(isOriginal)
 		replica.origin.isOpenSinceCreation.Store(isOriginal)
 		replica.origin.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.states.IsDiverged() || isOriginal
-		replica.origin.mayBeReinstated = volume.IsRebuilt() &&
-			volume.ReplicaSet().FindSuccessor(id.Replica) >= 0
+		replica.origin.wasOpenedDuringMove = volume.ReplicaSet().FindSuccessor(id.Replica) >= 0
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

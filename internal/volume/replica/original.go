@@ -21,8 +21,8 @@ type origin struct {
 	pendingCommitCount  atomic.Int32
 	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
 	hasLinearHistory bool
-	// mayBeReinstated is set if a rebuild may have made the replica the source of a move that had already ended.
-	mayBeReinstated bool
+	// wasOpenedDuringMove is set if the replica already had a learner, which may have copied its files long before.
+	wasOpenedDuringMove bool
 }
 
 // IsOriginal must be sent with each request for a vote.

@@ -124,7 +124,12 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	}
 	trusted := r.states.ListTrusted(load)
 	states.Held = trusted
-	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(load.Deleted.Subtract(r.states.DeletedKeys()).Keys()))
+	learned := slices.Collect(load.Deleted.Subtract(r.states.DeletedKeys()).Keys())
+	r.disk.catalog.AddTombstones(r.volumeID, learned)
+	// MarkDeleted skips the keys of any load, so their tombstones need a comparison that has loaded them too.
+	if r.states.Phase() == copystate.Current && states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && (len(learned) > 0 || load.Deleted.Count() < r.states.DeletedKeys().Count()) {
+		r.SetRepairHint()
+	}
 	load.Uncompared = r.queueMissingMarksLocked(trusted.Subtract(load.Deleted))
 	r.applyAndUpdateLineageLocked(load)
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
