@@ -14,7 +14,7 @@ var _ = register(&faults, newLastingFault("lasting outage", func(s *simulation, 
 	restoreLinks := s.isolateServer(others[0])
 	s.sleepUpTo(2 * repairGracePeriod)
 	checkAndEnd := s.beginLastingOutage(target)
-	if !s.drawOneIn(3) {
+	if !s.drawOneIn(3) && len(listDisks(others)) <= 2*maxVolumeServerCount { // A long run must not accumulate disks.
 		s.moveDisks(others[1:3], others[0])
 	}
 	restoreLinks()

@@ -15,12 +15,12 @@ func findFault(name string) fault {
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
 }
 
-// injectDisaster mostly interrupts a long task of the operator, which changes much of the metadata.
+// injectDisaster mostly interrupts a long task of the operator, which changes much of the metadata, or recurring read faults.
 func (s *simulation) injectDisaster(f fault) {
 	if s.drawOneIn(3) {
 		s.injectFault(f)
 	} else {
-		s.injectDuringTask(f, findFault(drawElement(s, []string{"import", "drain"})))
+		s.injectDuringTask(f, findFault(drawElement(s, []string{"import", "drain", "emptied volume", "unreadable files"})))
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 var _ = register(&faults,
 	fault{name: "lost metadata", severity: disaster, inject: func(s *simulation, _ *machine) bool { return s.loseMetadata(func() {}) }},
 	fault{name: "lost metadata, with servers that return after the rebuild", severity: disaster, inject: func(s *simulation, _ *machine) bool {
-		absent := drawSubset(s, s.listMachines(volumeRole), 1+s.random.IntN(2))
+		servers := s.listMachines(volumeRole)
+		absent := drawSubset(s, servers, 1+s.random.IntN((len(servers)+1)/2))
 		s.loseServers(absent)
 		isRebuilt := s.loseMetadata(func() {})
 		s.sleepDuringFault()

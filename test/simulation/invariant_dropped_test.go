@@ -4,12 +4,14 @@ import (
 	"fmt"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-// A sealed volume without files must be dropped. After the loss of a disk or the restart of a metadata majority
+// A sealed volume without files must be dropped. After the loss of a disk or before the finalize
 // it may have to stay, and so may an import volume.
 var _ = register(&invariants, invariant{name: "Dropped", checkAfterConvergence: func(s *simulation) error {
-	if s.maxSeverity <= transient && s.old == nil {
+	members, _ := callMetadata(s, protocol.Members, new(protocol.Empty))
+	if s.maxSeverity <= transient && s.old == nil && version.Cluster(members.GetClusterVersion()) >= version.Cluster4 {
 		s.waitUntilResolved(s.checkEmptyVolumesDropped)
 	}
 	return nil
@@ -30,14 +32,7 @@ func (s *simulation) checkEmptyVolumesDropped() error {
 		}
 	}
 	for _, volume := range volumes {
-		if hasCopy[volume.Id] {
-			continue
-		}
-		states, err := callMetadata(s, protocol.GetFileStates, &protocol.GetFileStatesRequest{Volume: volume.Id, Replica: volume.Replicas[0].Id})
-		if err != nil {
-			return err
-		}
-		if states.RestartCount == 0 {
+		if !hasCopy[volume.Id] {
 			return fmt.Errorf("an empty volume is not dropped: %v", volume)
 		}
 	}
