@@ -8,3 +8,7 @@ fuzz-s3: ## Fuzz the parsers of the S3 API, for FUZZ_TIME each
 	for target in signature:FuzzParse payload:FuzzChunkDecoder postpolicy:FuzzPolicy s3xml:FuzzDocuments s3xml:FuzzText .:FuzzRange .:FuzzForm .:FuzzRequest; do \
 		go test ./internal/api/s3/$${target%:*} -run '^$$' -fuzz $${target#*:} -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s || exit; \
 	done
+
+.PHONY: bench-s3
+bench-s3: ## Measure the rate of S3 requests, and their CPU time by role (20 GB in TMPDIR)
+	go test -run '^$$' -bench Requests -benchtime 3s ./test/s3

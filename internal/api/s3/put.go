@@ -83,7 +83,7 @@ func (r *request) checkCopySource(source objects.Object) error {
 
 func parseCopySource(text string) (objects.Path, error) {
 	escapedPath, versionID, _ := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath) // As in S3, a plus sign is a space. s5cmd relies on that.
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return objects.Path{}, s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected a percent-encoded BUCKET/KEY", text)
