@@ -32,6 +32,10 @@ const (
 	// After maxFallDuration a limit only rises, so that clients which always cancel some requests cannot keep it at a busy node.
 	maxFallDuration = 15 * time.Second
 
+	// Local callers get refusals for refusalWindowCount windows instead. Their requests time out because each has waited in
+	// its caller's queue until just before its deadline, and only answers that take no time empty that queue.
+	refusalWindowCount = 7
+
 	// Under a limit, the listen backlog holds the accepts of backlogDuration, and at least minBacklog.
 	backlogDuration = 20 * time.Millisecond
 	minBacklog      = 4
@@ -47,12 +51,15 @@ const (
 // listen queue already does that. At a metadata node, the requests of other callers fail before the queue is full.
 type acceptLimiter struct {
 	maxAbandonedCount, busyRunnableCount int
+	hasOnlyLocalCallers                  bool
 	countRunnable                        func() int
 	isVolumeServer                       func() bool
 	isQueueFull                          func(*net.TCPListener) bool
 	// isRunning and isSaturated change only under the mutex. Windows end only while isRunning.
 	isRunning, isSaturated atomic.Bool
 	abandonedCount         atomic.Int32
+	// refusingWindowCount is the remaining windows in which requests are refused.
+	refusingWindowCount atomic.Int32
 
 	mutex sync.Mutex
 	// listeners has the arguments of Controller.WaitToAccept.
@@ -68,7 +75,7 @@ type acceptLimiter struct {
 
 func newAcceptLimiter(config Config) *acceptLimiter {
 	l := &acceptLimiter{
-		maxAbandonedCount: maxAbandonedPerThread * max(2, config.ThreadCount),
+		maxAbandonedCount: maxAbandonedPerThread * max(2, config.ThreadCount), hasOnlyLocalCallers: config.HasOnlyLocalCallers,
 		busyRunnableCount: busyRunnablePerThread * config.ThreadCount, countRunnable: countRunnableGoroutines, isQueueFull: isListenQueueFull,
 	}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -122,6 +129,9 @@ func (l *acceptLimiter) recordAccept(delay time.Duration, isDisconnected bool) {
 func (l *acceptLimiter) endWindow() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.refusingWindowCount.Load() > 0 {
+		l.refusingWindowCount.Add(-1)
+	}
 	previousLimit := l.acceptsPerSecond
 	l.updateLimitLocked(int(l.abandonedCount.Swap(0)) > l.maxAbandonedCount)
 	if l.acceptsPerSecond != previousLimit {
@@ -136,7 +146,7 @@ func (l *acceptLimiter) endWindow() {
 	isDelayed := l.acceptDelaySum >= saturatedAcceptDelay*time.Duration(max(1, l.acceptedCount))
 	l.isSaturated.Store(isDelayed || l.acceptsPerSecond > 0 || l.acceptedCount == 0 && l.congestedWindowCount > 0)
 	l.acceptedCount, l.connectedCount, l.acceptDelaySum = 0, 0, 0
-	if l.isRunning.Store(l.isSaturated.Load() || l.congestedWindowCount > 0); l.isRunning.Load() {
+	if l.isRunning.Store(l.isSaturated.Load() || l.congestedWindowCount > 0 || l.refusingWindowCount.Load() > 0); l.isRunning.Load() {
 		time.AfterFunc(acceptWindow, l.endWindow)
 	}
 }
@@ -161,6 +171,8 @@ func (l *acceptLimiter) updateLimitLocked(isCongested bool) {
 		l.congestedWindowCount = max(0, l.congestedWindowCount-1)
 	case l.congestedWindowCount < toleratedWindowCount:
 		l.congestedWindowCount++
+	case l.hasOnlyLocalCallers:
+		l.refusingWindowCount.Store(refusalWindowCount)
 	default:
 		l.acceptsPerSecond, l.congestedWindowCount, l.limitStartTime = acceptLimitRange*minLimit/4, 0, time.Now()
 	}

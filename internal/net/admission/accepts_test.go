@@ -83,3 +83,16 @@ func TestVolumeServerLimitsAcceptsOnlyWithAFullQueueOfAbandonedConnections(t *te
 		})
 	}
 }
+
+func TestLocalCallersThatAbandonConnectionsGetRefusalsInsteadOfAnAcceptLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController(Config{MaxConnections: 100, ThreadCount: testThreadCount, HasOnlyLocalCallers: true})
+		c.accepts.countRunnable = func() int { return 1000 }
+		c.accepts.abandonConnections(time.Second, time.Second)
+		require.Zero(t, c.accepts.getLimit())
+		require.False(t, c.serveRequest(0))
+		require.NoError(t, c.connect().BeginRequest(PriorityCritical))
+		c.accepts.abandonConnections(time.Second, time.Millisecond) // Cancellations alone do not prolong the refusals.
+		require.True(t, c.serveRequest(0))
+	})
+}

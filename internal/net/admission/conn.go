@@ -78,6 +78,11 @@ func (c *Conn) BeginRequest(p Priority) error {
 		controller.refusedConnections.Inc()
 		return controller.errTooManyConnections
 	}
+	if controller.accepts.refusingWindowCount.Load() > 0 {
+		controller.requests.queue.refusals.Inc()
+		c.checkAbandonment()
+		return errTooManyRequests
+	}
 	if !controller.requests.admit(c, p) {
 		c.checkAbandonment()
 		return errTooManyRequests

@@ -41,6 +41,8 @@ type Config struct {
 	MaxConnections int
 	// ThreadCount is the number of threads that run Go code.
 	ThreadCount int
+	// HasOnlyLocalCallers replaces the limit on accepts with refusals. Such callers need no handshake and have no other node, so a dropped SYN only stalls them.
+	HasOnlyLocalCallers bool
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }

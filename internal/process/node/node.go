@@ -86,6 +86,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Auth:          &n.credentials.authority,
 		Admission: admission.NewController(admission.Config{
 			MaxConnections: n.fitMaxConnections(), ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
+			HasOnlyLocalCallers: !n.Config.isMember() && !n.Config.hasCredentials(),
 		}),
 		AuthorizeConnection: n.credentials.authorizeConnection,
 	}
