@@ -16,8 +16,8 @@ import (
 // applied to its replica or in pendingDeletes, and every replica that
 // another process had taken over by then is closed.
 //
-// One barrier runs at a time, so the load on the metadata nodes depends on their
-// latency and not on the read rate.
+// One barrier runs at a time, and a barrierPacer limits their rate, so the
+// load on the metadata nodes does not follow the read rate.
 type Barrier struct {
 	done           chan struct{}
 	pendingDeletes []uint64 // Sorted.
@@ -51,6 +51,7 @@ func (s *Session) runBarrier(b *Barrier) {
 	if b.slowTimer.Stop() {
 		close(b.doneOrSlow)
 	}
+	s.pacer.waitUntilNextBarrier(s.ctx)
 }
 
 func (s *Session) synchronize() (*protocol.SyncResponse, error) {

@@ -13,5 +13,7 @@ func (s *Session) RefreshServerList(ctx context.Context, known *protocol.ServerL
 	defer cancel()
 	request := &protocol.GetServerListRequest{Positions: s.config.Witness.ListPositions(), KnownDigest: known.GetDigest()}
 	list, _ := newCall(s.metadata.group, s.config.Witness, protocol.GetServerList, 500*time.Millisecond).callOnce(ctx, request)
-	return known.SelectNewer(list)
+	list = known.SelectNewer(list)
+	s.pacer.setServerCount(len(list.GetServers()))
+	return list
 }

@@ -94,6 +94,7 @@ type Session struct {
 	registration registrationState
 	feed         feed
 	barriers     async.Coalescer[Barrier]
+	pacer        *barrierPacer
 	heartbeats   heartbeatState
 	commits      batcher[Commit, protocol.FileState]
 	deletes      batcher[uint64, struct{}]
@@ -114,7 +115,7 @@ func New(config Config) *Session {
 	rand.Read(s.processID)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
-	s.barriers.MaxInFlight, s.barriers.Process = 1, s.runBarrier
+	s.barriers.MaxInFlight, s.barriers.Process, s.pacer = 1, s.runBarrier, newBarrierPacer()
 	s.commits.initialize(s.ctx, s.sendCommits)
 	s.deletes.initialize(s.ctx, s.sendDeletes)
 	s.lookups.initialize(s.ctx, s.sendLookups)

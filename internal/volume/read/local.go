@@ -42,6 +42,21 @@ func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 	return true, local.err
 }
 
+// startPrefetch brings the start of the file of key into the page cache, so that its seek overlaps a delayed barrier.
+func (r Reader) startPrefetch(key uint32) {
+	block, disk := r.service.cache.Get(readcache.Key{Volume: r.VolumeID(), File: key}), r.Store().Disk()
+	if block.Release(); block != nil || disk.Guard().IsSlow() {
+		return
+	}
+	disk.Tasks().Begin()
+	r.service.readers.Go(func() {
+		defer disk.Tasks().End()
+		if reader, err := r.Store().Open(key); err == nil { // The read reports an error.
+			reader.Close()
+		}
+	})
+}
+
 // openJournaledCopy returns the verified copy of key that is only in a retained journal, or nil.
 func (r Reader) openJournaledCopy(ctx context.Context, key uint32) *storage.Reader {
 	reader := r.Store().OpenJournaledFile(key)

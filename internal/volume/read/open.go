@@ -60,6 +60,9 @@ func (r Reader) openOnce(ctx context.Context, key uint32, barrier *metaclient.Ba
 	deadline := time.Now().Add(metaclient.RequestTimeout)
 	loading := r.StartLoading()
 	if barrier == nil {
+		if r.service.session.IsBarrierDelayed() {
+			r.startPrefetch(key)
+		}
 		if barrier, err = r.service.session.WaitForBarrier(ctx, deadline); err != nil {
 			return nil, err
 		}
