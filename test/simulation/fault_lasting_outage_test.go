@@ -35,7 +35,12 @@ func (s *simulation) beginLastingOutage(target *machine) (checkAndEnd func()) {
 			if s.hasFencedDisk() { // A rebuild may go without one server, so target is the second that is absent.
 				return nil
 			}
-			return s.readFiles(files)
+			volumes, _ := s.listVolumes()
+			stoppedCounts := map[uint32]int{} // A rebuild may reinstate a retired replica beside a learner.
+			for _, volume := range volumes {
+				stoppedCounts[volume.Id] = len(filterElements(volume.Replicas, func(replica *protocol.ReplicaDetail) bool { return replica.Address == target.address }))
+			}
+			return s.readFiles(filterElements(files, func(f *file) bool { return stoppedCounts[f.volume] < replicaset.Quorum }))
 		})
 		restorePower()
 	}
