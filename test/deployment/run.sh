@@ -80,6 +80,19 @@ run_section deployment Install
 run_section deployment Start
 run_section deployment "Save a file"
 run_section monitoring Profiles
+run_section name-index "Add the index"
+run_section name-index "Access keys"
+read -r -d '' access_key secret_key < <(smalti admin access-key create | cut -d= -f2) || true
+smalti gateway --s3-listen 127.0.0.1:8333 2>/dev/null &
+send_s3() { curl --fail --retry 10 --retry-connrefused --aws-sigv4 aws:amz:us-east-1:s3 --user "$access_key:$secret_key" -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" "$@"; }
+send_s3 -X PUT http://127.0.0.1:8333/photos
+send_s3 -T docs/photo.jpg http://127.0.0.1:8333/photos/photo.jpg
+run_section name-index "Replace an index node"
+for host in m1 m2 m4; do ssh $host 'systemctl stop smalti-index && rm -r /var/lib/smalti/index'; done
+sleep 20 # The runbook gives the remaining nodes this long to archive.
+run_section name-index "Restore the index"
+run_section name-index Audit
+send_s3 http://127.0.0.1:8333/photos/photo.jpg | cmp - docs/photo.jpg
 run_runbook "Restart or upgrade"
 run_runbook "Replace a metadata node's disk"
 ssh m3 systemctl stop smalti-metadata
