@@ -2,7 +2,6 @@ package indexnode
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,7 +17,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
-var nameRate = flag.Int("rate", 0, "names per second in TestLoad")
+var (
+	nameRate   = flag.Int("rate", 0, "names per second in TestLoad")
+	warmUpTime = flag.Duration("warm-up", 6*time.Second, "load before the fault of TestLoad")
+	cacheMiB   = flag.Int64("cache-mib", 0, "cache size of each node in TestLoad")
+)
 
 const loadSessionCount, namesPerBatch = 200, 40
 
@@ -27,8 +30,8 @@ func newLoadBatch(bucketID, number uint64) []*schema.Operation {
 	claim := &schema.ClaimFiles{}
 	operations := []*schema.Operation{{Kind: &schema.Operation_ClaimFiles{ClaimFiles: claim}}}
 	for value := number * namesPerBatch; value < (number+1)*namesPerBatch; value++ {
-		user := rand.Uint64N(1<<rand.IntN(24)) * 2654435761 % 1e10
-		put := newPut(bucketID, fmt.Sprintf("users/%010d/pic/%016x%016x.jpg", user, rand.Uint64(), rand.Uint64()), value)
+		user := scrambleUser(rand.Uint64N(1 << rand.IntN(userBitCount)))
+		put := newPut(bucketID, formatName(user, rand.Uint64(), rand.Uint64()), value)
 		content := put.GetPutObject().Content
 		content.Size = 1 << 20
 		content.FileId = schema.EncodeFileID(fileid.ID{Volume: uint32(1 + value%1000), BaseKey: uint32(value / 1000), BatchCount: 1, MAC: rand.Uint64()})
@@ -49,10 +52,13 @@ func TestLoad(t *testing.T) {
 
 func measureLoad(t *testing.T, fault processFault) {
 	// The log and the journal retain little, so that a wiped node soon needs a checkpoint.
-	limits := indexnode.Limits{JournalBytes: int64(*nameRate) * 500, SegmentBytes: 1 << 20}
+	limits := indexnode.Limits{JournalBytes: int64(*nameRate) * 500, SegmentBytes: 1 << 20, CacheBytes: *cacheMiB << 20}
 	limits.Log.RetentionTime = 3 * time.Second
 	processes, c := startProcesses(t, limits)
 	bucketID := c.createBucket(t)
+	if *preloadedNameCount > 0 {
+		preloadNames(t, processes, bucketID)
+	}
 	var sessions []*session
 	for range loadSessionCount {
 		sessions = append(sessions, c.openSession(t))
@@ -62,6 +68,7 @@ func measureLoad(t *testing.T, fault processFault) {
 	var batchCount atomic.Uint64
 	var mutex sync.Mutex
 	var latencies []time.Duration
+	sampledValues := map[string]uint64{}
 	start := time.Now()
 	for _, s := range sessions {
 		senders.Go(func() error {
@@ -75,12 +82,15 @@ func measureLoad(t *testing.T, fault processFault) {
 				}
 				mutex.Lock()
 				latencies = append(latencies, time.Since(scheduled).Round(100*time.Microsecond))
+				if number%16 == 0 {
+					sampledValues[operations[1].GetPutObject().Name] = number * namesPerBatch
+				}
 				mutex.Unlock()
 			}
 			return nil
 		})
 	}
-	time.Sleep(6 * time.Second)
+	time.Sleep(*warmUpTime)
 	fault.inject(t, processes)
 	recoveryStart := time.Now()
 	for _, p := range processes {
@@ -94,9 +104,15 @@ func measureLoad(t *testing.T, fault processFault) {
 	restartAll(t, processes)
 	slices.Sort(latencies)
 	nameCount := batchCount.Load() * namesPerBatch
-	t.Logf("%d names: p50 %v, p99 %v, maximum %v; all serve after %v; CPU per name at one node %v", nameCount,
-		latencies[len(latencies)/2], latencies[len(latencies)*99/100], slices.Max(latencies), recoveryTime, processes[4].cpuTime/time.Duration(nameCount))
+	t.Logf("%d names: p50 %v, p99 %v, maximum %v; all serve after %v; CPU per name at one node %v; its peak memory %d MiB", nameCount,
+		latencies[len(latencies)/2], latencies[len(latencies)*99/100], slices.Max(latencies), recoveryTime, processes[4].cpuTime/time.Duration(nameCount), processes[4].peakKiB>>10)
 	for index, p := range processes {
+		if *preloadedNameCount > 0 { // A whole listing would take minutes.
+			for name, value := range sampledValues {
+				require.Equal(t, map[string]uint64{name: value}, p.client.listValues(t, bucketID, name))
+			}
+			continue
+		}
 		var sum uint64
 		values := p.client.listValues(t, bucketID, "")
 		for _, value := range values {

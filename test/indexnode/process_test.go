@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ type process struct {
 	client  *client
 	command *exec.Cmd
 	cpuTime time.Duration // of the runs that have ended
+	peakKiB int64
 }
 
 func startProcesses(t *testing.T, limits indexnode.Limits) (processes []*process, c *client) {
@@ -100,6 +102,7 @@ func (p *process) killNode() {
 	assert.NoError(p.t, p.command.Process.Kill())
 	assert.EqualError(p.t, p.command.Wait(), "signal: killed")
 	p.cpuTime += p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
+	p.peakKiB = max(p.peakKiB, p.command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)
 }
 
 func (p *process) getStatus() *indexrpc.NodeStatus {
