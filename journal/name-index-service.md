@@ -23,3 +23,11 @@ The state machine and the node existed, but no command ran them, no file was eve
   An idle node still took 9.5 to 9.8% of a core (load average 12 to 28). A longer probe interval changed nothing, since it was already 0.96 s. The profile had shown the cause:
   a log whose history nobody confirms exchanges positions every 30 ms, and only metadata nodes confirmed theirs. An index node now confirms its log after each report, and takes 0.7 to 0.8% (load average 60 to 90).
 - **That an expired lease means a dead gateway.** The log time jumps after an outage, during which nobody could renew. A node now collects leases only half a lease after its own reports have resumed.
+- **That the archive needs a complete listing.** After a rebuild of the metadata without some disks, every listing is marked as incomplete for good, so the archiver and the audit never worked again
+  (2 of the first 20 simulated seeds). A missing file only makes the restore point older, so both now proceed, and say so.
+- **That Pebble returns an error when its disk is full.** Its `Open` flushes the write-ahead logs, which it creates even when they are disabled, and repeats a failing flush forever. The simulation hung there. The store now removes those empty files first.
+
+## Measured
+
+One run of `TestLoad` with 100 million preloaded names (99 bytes each) at 40,000 names/s, on tmpfs, at a load average of 67 to 92: p50 3.1 s, maximum 17.3 s, 35 µs of CPU for each name at one node, and 454 MiB.
+The CPU time equals that of an almost empty store, 34 µs, which suggests that the nodes lacked cores. It needs a repetition on an idle machine.
