@@ -15,9 +15,11 @@
 
 - The first version refused every cutover that followed a rebuild until the finalize, without asking any disk. The stored cluster of 0.3.0 has such a cutover and no missed delete, and stopped serving it.
   Metadata nodes now ask the servers, and tolerate one silent server, since a delete is on two.
+- Any volume that kept uncommitted copies and had lost two initial disks counted as incomplete, so three routine replacements made a complete rebuild ask for seven waivers.
+  Only a restart of a majority can lose a commit, and the list of keys now records whether one preceded it.
 - A test of forgotten disks waived one of eight incomplete volumes, and required that the next rebuild found none. It had asserted the second bug.
 
 ## Limits
 
-Both checks before the finalize need this release at the nodes that have the evidence. A volume server that cached a map while the other node still ran 0.3.0 serves it until its restart or the finalize.
+Both checks before the finalize need this release at the nodes that have the evidence. Until then, each read of an imported file in a rebuilt cluster costs one lookup.
 A drop by 0.2.0 may be on one disk only. If repair replaces that disk, or its loss is declared, before any check has reached it, the fault model's first assumption is broken.

@@ -90,3 +90,16 @@ func TestRebuildNoticesServersThatJoinedWhileTheOnlyRunningDiskWasFull(t *testin
 		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).Refusal)
 	})
 }
+
+func TestRebuildAfterTheReplacementOfEveryDiskNeedsNoWaiver(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(3)
+		for _, s := range servers {
+			c.replaceDisk(s)
+			time.Sleep(80 * time.Second) // The open volumes drain.
+			c.waitUntilRepaired()
+		}
+		time.Sleep(7 * time.Second) // The disks store the server list.
+		require.Zero(c.t, c.recoverAfterPowerLoss().PartialVolumeCount)
+	})
+}

@@ -827,10 +827,12 @@ func (x *Evidence) GetPinnedDigests() []*PinnedDigest {
 }
 
 type KeySet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bitmap        []uint64               `protobuf:"fixed64,1,rep,packed,name=bitmap,proto3" json:"bitmap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bitmap []uint64               `protobuf:"fixed64,1,rep,packed,name=bitmap,proto3" json:"bitmap,omitempty"`
+	// The log had restarted its majority by then, so it may have lost a commit.
+	MayLackCommits bool `protobuf:"varint,2,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeySet) Reset() {
@@ -868,6 +870,13 @@ func (x *KeySet) GetBitmap() []uint64 {
 		return x.Bitmap
 	}
 	return nil
+}
+
+func (x *KeySet) GetMayLackCommits() bool {
+	if x != nil {
+		return x.MayLackCommits
+	}
+	return false
 }
 
 type StoredReplica struct {
@@ -1823,9 +1832,10 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\" \n" +
+	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"J\n" +
 	"\x06KeySet\x12\x16\n" +
-	"\x06bitmap\x18\x01 \x03(\x06R\x06bitmap\"\x8a\x02\n" +
+	"\x06bitmap\x18\x01 \x03(\x06R\x06bitmap\x12(\n" +
+	"\x10may_lack_commits\x18\x02 \x01(\bR\x0emayLackCommits\"\x8a\x02\n" +
 	"\rStoredReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +

@@ -6,7 +6,7 @@ import (
 )
 
 // SetSavedKeys sets Entry.SavedKeys of a sealed volume that the catalog has. Later deletes cause no write. It needs cluster version 4.
-func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap) {
+func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap, mayLackCommits bool) {
 	live := committed.Subtract(deleted)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -16,6 +16,6 @@ func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap) 
 	}
 	recorded := bitmap.Bitmap(entry.SavedKeys.GetBitmap())
 	if entry.SavedKeys == nil || live.Subtract(recorded).Count() > 0 || recorded.Subtract(committed).Subtract(deleted).Count() > 0 {
-		entry.SavedKeys, c.unsynced[volume] = &protocol.KeySet{Bitmap: live}, true
+		entry.SavedKeys, c.unsynced[volume] = &protocol.KeySet{Bitmap: live, MayLackCommits: mayLackCommits}, true
 	}
 }

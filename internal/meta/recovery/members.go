@@ -93,10 +93,10 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 		return false
 	case !evidence.HasEveryServer, v.MayLackFiles && evidence.HasDeclaredLoss: // A declaration makes the sources forget the absent disks.
 		return true
-	case v.IsWaived:
+	case v.IsWaived, v.hasAllSavedKeys:
 		return false
 	case v.hasSavedKeys: // It lacks a file whose commit the log has lost.
-		return v.KeepsUncommitted && replicaset.HasUploadQuorum(absentVoterCount)
+		return replicaset.HasUploadQuorum(absentVoterCount)
 	}
 	return absentVoterCount > 0
 }

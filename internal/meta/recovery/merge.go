@@ -70,9 +70,10 @@ type MergedVolume struct {
 	hasFinalFiles bool
 	// hasFinalCommits is set if that source was a metadata node, whose list no damage to a replica shortens.
 	hasFinalCommits bool
-	// saved is the union of Evidence.SavedKeys of the members' disks. hasSavedKeys is set if one had that list.
-	saved        bitmap.Bitmap
-	hasSavedKeys bool
+	// saved is the union of Evidence.SavedKeys of the members' disks. hasSavedKeys is set if one had that list,
+	// and hasAllSavedKeys if that list lacks no commit.
+	saved                         bitmap.Bitmap
+	hasSavedKeys, hasAllSavedKeys bool
 	// disputed has Volume.DisputedKeys of all evidence.
 	disputed bitmap.Bitmap
 	// hasVoidTombstone is set if any source has one.
@@ -128,7 +129,7 @@ func (v *MergedVolume) addEvidence(evidence *protocol.Evidence) {
 		v.formerDisks[evidence.Disk] = true
 	} else if evidence.SavedKeys != nil {
 		v.saved.AddAll(evidence.SavedKeys.Bitmap)
-		v.hasSavedKeys = true
+		v.hasSavedKeys, v.hasAllSavedKeys = true, v.hasAllSavedKeys || !evidence.SavedKeys.MayLackCommits
 	}
 	for _, pinned := range evidence.PinnedDigests {
 		v.addPin(pinned)

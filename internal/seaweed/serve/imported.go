@@ -26,6 +26,7 @@ type Metadata interface {
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
 	SuspendImport(ctx context.Context, suspendsCutovers bool) error
 	GetImportSettings() *protocol.ImportSettings
+	MayRefuseCutovers() bool
 }
 
 // Files reaches the files of import volumes by their ordinary ids.

@@ -34,6 +34,7 @@ type fakeCluster struct {
 	barrierCount    int
 	settings        *protocol.ImportSettings
 	unconfirmedPart uint32
+	refusesCutovers bool
 }
 
 func startService(t *testing.T, entries ...needlemap.Entry) (*Service, *fakeCluster) {
@@ -53,7 +54,8 @@ func (c *fakeCluster) publish(entries ...needlemap.Entry) {
 func (c *fakeCluster) LookupImport(_ context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
 	return &protocol.LookupImportResponse{
 		Settings: c.settings, State: c.state, IsDeleted: c.state.HasDeleted(request.GetNeedleKey(), request.Cookie), UnconfirmedPart: c.unconfirmedPart,
-		Parts: []*protocol.ImportPart{{Volume: testPart, Secret: make([]byte, fileid.SecretSize)}},
+		MayHaveAbsentParts: c.refusesCutovers,
+		Parts:              []*protocol.ImportPart{{Volume: testPart, Secret: make([]byte, fileid.SecretSize)}},
 	}, nil
 }
 
@@ -61,6 +63,8 @@ func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeIm
 	c.records = append(c.records, request)
 	return nil, c.recordErr
 }
+
+func (c *fakeCluster) MayRefuseCutovers() bool { return c.refusesCutovers }
 
 func (*fakeCluster) GetImportSettings() *protocol.ImportSettings { return nil }
 
@@ -166,3 +170,12 @@ func TestTombstonesOfAnEarlierCutoverSuspendTheCurrentOne(t *testing.T) {
 }
 
 func permitRead(*protocol.VolumeClass) error { return nil }
+
+func TestCachedMapIsNotServedWhileItsCutoverIsRefused(t *testing.T) {
+	service, c := startService(t, liveEntry)
+	_, err := service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
+	require.NoError(t, err)
+	c.refusesCutovers = true
+	_, err = service.Open(t.Context(), testNeedle, blobapi.Range{}, permitRead)
+	require.ErrorIs(t, err, importphase.ErrSuspended)
+}

@@ -38,7 +38,7 @@ func (r route) isSame(other route) bool {
 // findRoute may return an outdated map. Its file is then deleted, so using it fails. The route of a cached map has no Cluster.
 func (s *Service) findRoute(ctx context.Context, needle fileid.Needle) (route, error) {
 	// Only the metadata nodes search the archives.
-	if volume, state := s.getCachedVolume(needle.Volume); volume != nil && state.ArchiveCount == 0 && !s.metadata.GetImportSettings().GetSuspendsCutovers() {
+	if volume, state := s.getCachedVolume(needle.Volume); volume != nil && state.ArchiveCount == 0 && !s.metadata.MayRefuseCutovers() {
 		phase := importphase.Volume{Source: needle.Volume, Phase: importphase.CutOver}
 		return route{Volume: phase, mapped: volume, class: state.Class, isDeleted: state.HasDeleted(needle.Key, needle.Cookie)}, nil
 	}

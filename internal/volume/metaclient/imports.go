@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // LookupImport returns the linearizable state of a reserved volume. It retries until ctx ends.
@@ -25,4 +26,10 @@ func (s *Session) GetImportSettings() *protocol.ImportSettings {
 func (s *Session) SuspendImport(ctx context.Context, suspendsCutovers bool) error {
 	_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, &protocol.ConfigureImportsRequest{IsSuspended: new(true), SuspendsCutovers: suspendsCutovers})
 	return err
+}
+
+// MayRefuseCutovers reports whether a lookup may refuse a volume whose map this server has cached.
+// Before the finalize, the metadata nodes do so for what an earlier rebuild missed, without a change of the log.
+func (s *Session) MayRefuseCutovers() bool {
+	return s.GetImportSettings().GetSuspendsCutovers() || s.config.Version.Get() < version.Cluster4 && s.config.Witness.GetRecoveryCount() > 0
 }
