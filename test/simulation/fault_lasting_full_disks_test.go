@@ -1,11 +1,5 @@
 package simulation
 
-import (
-	"slices"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-)
-
 // Reads and deletes must work while all volume disks are full, since deletes are how an operator frees them.
 var _ = register(&faults, newLastingFault("lasting full disks", func(s *simulation, _ *machine) func() {
 	servers := s.listMachines(volumeRole)
@@ -18,9 +12,13 @@ var _ = register(&faults, newLastingFault("lasting full disks", func(s *simulati
 	return func() {
 		files := s.listLiveFiles()
 		s.waitUntilResolved(func() error { return s.readFiles(files) })
-		// A delete may need the third replica, if one of the others has never stored the id.
+		// A delete may need the third replica, if one of the others has never stored the id. A shadowed one syncs no tombstone.
 		files = filterElements(files, func(f *file) bool {
-			return !slices.ContainsFunc(s.getVolume(f.volume).GetReplicas(), func(replica *protocol.ReplicaDetail) bool { return !replica.Available })
+			replicas, servers := s.getVolume(f.volume).GetReplicas(), map[uint32]bool{}
+			for _, replica := range replicas {
+				servers[replica.Server] = true
+			}
+			return len(servers) == len(replicas)
 		})
 		files = drawSubset(s, files, len(files)/2)
 		s.waitUntilResolved(func() error { return s.deleteFiles(files) })
