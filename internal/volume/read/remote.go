@@ -82,9 +82,10 @@ func (r Reader) OpenRemote(ctx context.Context, key uint32, record *protocol.Fil
 	case acceptsAgreement && request.Digest == nil:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; a copy without proof is served once all replicas answer with equal copies; %s; "+
 			"if the copies differ, delete the file with smalti rm", err, readstate.DescribeWaiver(r.VolumeID()))
-	case r.Volume().IsWaived && len(record.Holders) == 0,
-		len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
+	case len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; only lost disks had this file, and the repair of its volume waits until you delete it with smalti rm", err)
+	case r.Volume().IsWaived:
+		return nil, rpc.Errorf(rpc.Unavailable, "%w; if every remaining replica has answered, only lost disks had this file: delete it with smalti rm; %s", err, readstate.DescribeWaiver(r.VolumeID()))
 	default:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; %s", err, readstate.DescribeWaiver(r.VolumeID()))
 	}
