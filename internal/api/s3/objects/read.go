@@ -181,7 +181,7 @@ func (r *partsReader) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := r.current.Read(buffer)
-	if err == io.EOF {
+	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
 		err = r.Close()
 	}
 	return count, err
