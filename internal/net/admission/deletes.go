@@ -58,6 +58,12 @@ func (l *DeleteLimiter) acquire(now time.Time) time.Duration {
 	return l.requestLimiter.acquire(now)
 }
 
+// release replaces semaphore.release, which reads the limit without the mutex.
+func (l *DeleteLimiter) release() {
+	l.runningCount.Add(-1)
+	l.queue.dispatch()
+}
+
 // Admit waits until a delete may start, or fails with rpc.Overloaded. The caller calls release when the delete has ended.
 // From the call on, the delete does not count as an HTTP request in progress.
 func (l *DeleteLimiter) Admit(ctx context.Context) (release func(), err error) {
