@@ -18,6 +18,9 @@ var (
 	SealVolume        = rpc.Declare[SealVolumeRequest, Empty](46, "SealVolume", rpc.RoleAdmin)
 	Compact           = rpc.Declare[CompactRequest, CompactResponse](47, "Compact", rpc.RoleAdmin)
 	Pause             = rpc.Declare[PauseRequest, Empty](48, "Pause", rpc.RoleAdmin)
+	// CheckStop fails with Conflict unless the cluster can do without the servers.
+	CheckStop      = rpc.Declare[ServerSelector, SelectedServers](58, "CheckStop", rpc.RoleAdmin)
+	SetMaintenance = rpc.Declare[MaintenanceRequest, SelectedServers](59, "SetMaintenance", rpc.RoleAdmin)
 )
 
 // IsServerNamed reports whether name, as an operator types it, is the id or an address of a volume server.

@@ -308,8 +308,10 @@ type Redundancy struct {
 	UnverifiedVolumeCount uint64 `protobuf:"varint,4,opt,name=unverified_volume_count,json=unverifiedVolumeCount,proto3" json:"unverified_volume_count,omitempty"`
 	// Three verified copies, but not in three failure domains.
 	SharedDomainVolumeCount uint64 `protobuf:"varint,5,opt,name=shared_domain_volume_count,json=sharedDomainVolumeCount,proto3" json:"shared_domain_volume_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Two verified copies, and a third in maintenance. These do not count as degraded.
+	MaintenanceVolumeCount uint64 `protobuf:"varint,20,opt,name=maintenance_volume_count,json=maintenanceVolumeCount,proto3" json:"maintenance_volume_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Redundancy) Reset() {
@@ -377,6 +379,13 @@ func (x *Redundancy) GetSharedDomainVolumeCount() uint64 {
 	return 0
 }
 
+func (x *Redundancy) GetMaintenanceVolumeCount() uint64 {
+	if x != nil {
+		return x.MaintenanceVolumeCount
+	}
+	return 0
+}
+
 type ServerStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -392,6 +401,8 @@ type ServerStatus struct {
 	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
 	// The reachable server that has taken the address of this unreachable one, or 0.
 	ReplacedBy uint32 `protobuf:"varint,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// Unless 0, the server is in maintenance until then.
+	MaintenanceEndUnix int64 `protobuf:"varint,20,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
 	// The server is reachable, but gets no uploads because it is cut off from other volume servers.
 	IsIsolated    bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,6 +505,13 @@ func (x *ServerStatus) GetCertificateExpiryUnix() int64 {
 func (x *ServerStatus) GetReplacedBy() uint32 {
 	if x != nil {
 		return x.ReplacedBy
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetMaintenanceEndUnix() int64 {
+	if x != nil {
+		return x.MaintenanceEndUnix
 	}
 	return 0
 }
@@ -1878,14 +1896,15 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
 	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\x12'\n" +
 	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\x12C\n" +
-	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"\x98\x02\n" +
+	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"\xd2\x02\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
 	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
 	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
-	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\"\x98\x03\n" +
+	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\x128\n" +
+	"\x18maintenance_volume_count\x18\x14 \x01(\x04R\x16maintenanceVolumeCount\"\xca\x03\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1898,7 +1917,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12\x1f\n" +
 	"\vreplaced_by\x18\n" +
 	" \x01(\rR\n" +
-	"replacedBy\x12\x1f\n" +
+	"replacedBy\x120\n" +
+	"\x14maintenance_end_unix\x18\x14 \x01(\x03R\x12maintenanceEndUnix\x12\x1f\n" +
 	"\vis_isolated\x18\v \x01(\bR\n" +
 	"isIsolated\"\x9b\x01\n" +
 	"\vDrainStatus\x12'\n" +

@@ -302,6 +302,13 @@ func (m *Redundancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaintenanceVolumeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceVolumeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SharedDomainVolumeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedDomainVolumeCount))
 		i--
@@ -359,6 +366,13 @@ func (m *ServerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaintenanceEndUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEndUnix))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsIsolated {
 		i--
@@ -1736,6 +1750,9 @@ func (m *Redundancy) SizeVT() (n int) {
 	if m.SharedDomainVolumeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedDomainVolumeCount))
 	}
+	if m.MaintenanceVolumeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceVolumeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1785,6 +1802,9 @@ func (m *ServerStatus) SizeVT() (n int) {
 	}
 	if m.IsIsolated {
 		n += 2
+	}
+	if m.MaintenanceEndUnix != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEndUnix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3049,6 +3069,25 @@ func (m *Redundancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceVolumeCount", wireType)
+			}
+			m.MaintenanceVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3387,6 +3426,25 @@ func (m *ServerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIsolated = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceEndUnix", wireType)
+			}
+			m.MaintenanceEndUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceEndUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6914,6 +6972,25 @@ func (m *Redundancy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceVolumeCount", wireType)
+			}
+			m.MaintenanceVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7260,6 +7337,25 @@ func (m *ServerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIsolated = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceEndUnix", wireType)
+			}
+			m.MaintenanceEndUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceEndUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

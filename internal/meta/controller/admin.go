@@ -33,6 +33,8 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 	protocol.SealVolume.Handle(server, c.sealVolume)
 	protocol.Compact.Handle(server, c.compact)
 	protocol.Pause.Handle(server, c.pause)
+	protocol.CheckStop.Handle(server, c.checkStop)
+	protocol.SetMaintenance.Handle(server, c.setMaintenance)
 }
 
 func (c *Controller) moveReplica(ctx context.Context, request *protocol.MoveReplicaRequest) (*protocol.Plan, error) {

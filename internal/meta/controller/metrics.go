@@ -48,9 +48,11 @@ func (m *metrics) countChanges(action string, err error, count int) {
 
 func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
 	collectCollections(status.Collections, output)
-	var unreachableCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
+	var unreachableCount, maintenanceCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
 	for _, server := range status.Servers {
-		if !server.Reachable {
+		if server.MaintenanceEndUnix != 0 {
+			maintenanceCount++
+		} else if !server.Reachable {
 			unreachableCount++
 		}
 		if server.Drain.GetStuckReason() != "" {
@@ -70,7 +72,8 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		value      uint64
 	}{
 		{"servers", "Registered volume servers.", uint64(len(status.Servers))},
-		{"unreachable_servers", "Volume servers without a recent heartbeat.", unreachableCount},
+		{"unreachable_servers", "Volume servers without a recent heartbeat, outside maintenance.", unreachableCount},
+		{"maintenance_servers", "Volume servers in maintenance.", maintenanceCount},
 		{"missing_disks", "Failed or wiped disks whose replicas have not been replaced yet.", missingDiskCount},
 		{"capacity_bytes", "Capacity of the available disks that are not draining.", capacityBytes},
 		{"free_bytes", "Free space of the available disks that are not draining.", freeBytes},

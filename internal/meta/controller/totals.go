@@ -60,8 +60,12 @@ func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
 func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replicaAssessor) {
 	copies, verifiedCopies := make(copySet, 0, replicaset.VoterCount), make(copySet, 0, replicaset.VoterCount)
 	availableCount, domains := 0, make([]int, 0, replicaset.VoterCount)
+	isInMaintenance := false
 	for index, replica := range status.Replicas {
 		report, condition := &status.Statuses[index], assessor.assessReplica(status, index)
+		if assessor.disks[replica.Disk].server.IsInMaintenance() && replica.IsVoter() && (!condition.isVerifiedCopy() || len(condition.missed) > 0) {
+			isInMaintenance = true
+		}
 		if _, isRegistered := assessor.disks[replica.Disk]; isRegistered {
 			t.storedBytes += report.SizeBytes
 		}
@@ -75,7 +79,7 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 		if condition.reportedCount > 0 {
 			continue // It may lack any file.
 		}
-		if copies = append(copies, condition.missed); condition.isVerified {
+		if copies = append(copies, condition.missed); condition.isVerifiedCopy() {
 			verifiedCopies = append(verifiedCopies, condition.missed)
 			if domain := assessor.disks[replica.Disk].failureDomain; !slices.Contains(domains, domain) && (replica.IsVoter() || len(condition.missed) == 0) {
 				domains = append(domains, domain)
@@ -87,6 +91,10 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 		if len(domains) < replicaset.VoterCount {
 			t.redundancy.SharedDomainVolumeCount++
 		}
+		return
+	}
+	if isInMaintenance && replicaset.HasCopyQuorum(verifiedCopies.countCopies()) {
+		t.redundancy.MaintenanceVolumeCount++
 		return
 	}
 	t.degradedVolumeCount++

@@ -32,6 +32,10 @@ const (
 	ConfigureServer_UNDRAIN            ConfigureServer_Action = 2
 	// Hides a server that has no replicas, until it registers again.
 	ConfigureServer_REMOVE ConfigureServer_Action = 3
+	// From cluster version 4 on. Sets the end of the maintenance to time_unix; 0 ends it.
+	ConfigureServer_SET_MAINTENANCE ConfigureServer_Action = 4
+	// Ends the maintenance unless its end is after time_unix.
+	ConfigureServer_EXPIRE_MAINTENANCE ConfigureServer_Action = 5
 )
 
 // Enum value maps for ConfigureServer_Action.
@@ -41,12 +45,16 @@ var (
 		1: "DRAIN",
 		2: "UNDRAIN",
 		3: "REMOVE",
+		4: "SET_MAINTENANCE",
+		5: "EXPIRE_MAINTENANCE",
 	}
 	ConfigureServer_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
 		"DRAIN":              1,
 		"UNDRAIN":            2,
 		"REMOVE":             3,
+		"SET_MAINTENANCE":    4,
+		"EXPIRE_MAINTENANCE": 5,
 	}
 )
 
@@ -874,9 +882,12 @@ type ConfigureServer struct {
 	Action ConfigureServer_Action `protobuf:"varint,1,opt,name=action,proto3,enum=smalti.metadata.ConfigureServer_Action" json:"action,omitempty"`
 	Server uint32                 `protobuf:"varint,2,opt,name=server,proto3" json:"server,omitempty"`
 	// The disk to drain or undrain; 0 means the whole server.
-	Disk          uint64 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disk uint64 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The maintenance actions have these instead of server.
+	MaintainedServers []uint32 `protobuf:"varint,4,rep,packed,name=maintained_servers,json=maintainedServers,proto3" json:"maintained_servers,omitempty"`
+	TimeUnix          int64    `protobuf:"varint,5,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfigureServer) Reset() {
@@ -926,6 +937,20 @@ func (x *ConfigureServer) GetServer() uint32 {
 func (x *ConfigureServer) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
+	}
+	return 0
+}
+
+func (x *ConfigureServer) GetMaintainedServers() []uint32 {
+	if x != nil {
+		return x.MaintainedServers
+	}
+	return nil
+}
+
+func (x *ConfigureServer) GetTimeUnix() int64 {
+	if x != nil {
+		return x.TimeUnix
 	}
 	return 0
 }
@@ -1933,17 +1958,21 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"heartbeats\x18\x01 \x03(\v2!.smalti.protocol.HeartbeatRequestR\n" +
 	"heartbeats\"L\n" +
 	"\x0eRegisterServer\x12:\n" +
-	"\arequest\x18\x01 \x01(\v2 .smalti.protocol.RegisterRequestR\arequest\"\xc4\x01\n" +
+	"\arequest\x18\x01 \x01(\v2 .smalti.protocol.RegisterRequestR\arequest\"\xbd\x02\n" +
 	"\x0fConfigureServer\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.smalti.metadata.ConfigureServer.ActionR\x06action\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
-	"\x04disk\x18\x03 \x01(\x06R\x04disk\"D\n" +
+	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12-\n" +
+	"\x12maintained_servers\x18\x04 \x03(\rR\x11maintainedServers\x12\x1b\n" +
+	"\ttime_unix\x18\x05 \x01(\x03R\btimeUnix\"q\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\v\n" +
 	"\aUNDRAIN\x10\x02\x12\n" +
 	"\n" +
-	"\x06REMOVE\x10\x03\"w\n" +
+	"\x06REMOVE\x10\x03\x12\x13\n" +
+	"\x0fSET_MAINTENANCE\x10\x04\x12\x16\n" +
+	"\x12EXPIRE_MAINTENANCE\x10\x05\"w\n" +
 	"\rCreateVolumes\x120\n" +
 	"\x14expected_next_volume\x18\x01 \x01(\rR\x12expectedNextVolume\x124\n" +
 	"\avolumes\x18\x02 \x03(\v2\x1a.smalti.metadata.NewVolumeR\avolumes\"\xb9\x01\n" +

@@ -145,6 +145,8 @@ type Server struct {
 	RevocationSlot uint64
 	// Draining servers get no new replicas, and their replicas are moved away.
 	Draining bool
+	// MaintenanceEndUnix, unless 0, is when the maintenance is due to end. Only a command ends it.
+	MaintenanceEndUnix int64
 	// Removed servers have no replicas, and are hidden until they register again.
 	Removed bool
 	Disks   []Disk

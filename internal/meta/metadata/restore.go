@@ -126,6 +126,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress, Zone: ordered.Zone},
 			Rack: ordered.Rack, Host: ordered.Host, ProcessID: string(ordered.ProcessId),
 			Registration: ordered.Registration, RevocationSlot: ordered.RevocationSlot, Draining: ordered.Draining, Removed: ordered.Removed,
+			MaintenanceEndUnix: ordered.MaintenanceEndUnix,
 		}
 		for _, disk := range ordered.Disks {
 			server.Disks = append(server.Disks, Disk{

@@ -131,7 +131,8 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	record := &OrderedServerRecord{
 		Address: server.Location.Address, PublicAddress: server.Location.PublicAddress, Rack: server.Rack, Host: server.Host,
 		ProcessId: []byte(server.ProcessID), Registration: server.Registration, Draining: server.Draining, Removed: server.Removed,
-		RevocationSlot: server.RevocationSlot, Zone: server.Location.Zone,
+		MaintenanceEndUnix: server.MaintenanceEndUnix,
+		RevocationSlot:     server.RevocationSlot, Zone: server.Location.Zone,
 	}
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks, &DiskRecord{

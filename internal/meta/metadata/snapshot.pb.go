@@ -741,9 +741,10 @@ type OrderedServerRecord struct {
 	Disks          []*DiskRecord          `protobuf:"bytes,9,rep,name=disks,proto3" json:"disks,omitempty"`
 	RevocationSlot uint64                 `protobuf:"varint,10,opt,name=revocation_slot,json=revocationSlot,proto3" json:"revocation_slot,omitempty"`
 	// From cluster version 4 on.
-	Zone          string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Zone               string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	MaintenanceEndUnix int64  `protobuf:"varint,12,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OrderedServerRecord) Reset() {
@@ -851,6 +852,13 @@ func (x *OrderedServerRecord) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *OrderedServerRecord) GetMaintenanceEndUnix() int64 {
+	if x != nil {
+		return x.MaintenanceEndUnix
+	}
+	return 0
 }
 
 type DiskRecord struct {
@@ -1736,7 +1744,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x06TOKENS\x10\x03\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
-	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xe7\x02\n" +
+	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\x99\x03\n" +
 	"\x13OrderedServerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -1750,7 +1758,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\x12'\n" +
 	"\x0frevocation_slot\x18\n" +
 	" \x01(\x04R\x0erevocationSlot\x12\x12\n" +
-	"\x04zone\x18\v \x01(\tR\x04zone\"\xfe\x02\n" +
+	"\x04zone\x18\v \x01(\tR\x04zone\x120\n" +
+	"\x14maintenance_end_unix\x18\f \x01(\x03R\x12maintenanceEndUnix\"\xfe\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +

@@ -61,6 +61,9 @@ func (s *Server) forgetEmptyMissingDisks() {
 }
 
 func (t transition) configureServer(command *ConfigureServer) error {
+	if command.Action == ConfigureServer_SET_MAINTENANCE || command.Action == ConfigureServer_EXPIRE_MAINTENANCE {
+		return t.setMaintenance(command)
+	}
 	previous := t.getServer(command.Server)
 	if previous == nil {
 		return fmt.Errorf("server %d: %w", command.Server, ErrUnknownServer)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -133,6 +134,8 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 		return newVerdict(LevelWarning, "degraded: %s", strings.Join(parts, ", "))
 	case storage.DegradedVolumeCount > 0:
 		return newVerdict(LevelWarning, "every file has three copies; a replica is unavailable in %s without files", countVolumes(storage.DegradedVolumeCount))
+	case counts.GetMaintenanceVolumeCount() > 0: // New volumes then share a domain if too few others remain.
+		return newVerdict(LevelOK, "every file has three copies; one is in maintenance in %s", countVolumes(counts.MaintenanceVolumeCount))
 	case counts.GetSharedDomainVolumeCount() > 0:
 		return newVerdict(LevelWarning, "every file has three copies; two share a %s in %s", storage.FailureDomain, countVolumes(counts.SharedDomainVolumeCount))
 	}
@@ -164,6 +167,7 @@ func AssessServer(server *protocol.ServerStatus) Verdict {
 			slowCount++
 		}
 	}
+	addPart(server.MaintenanceEndUnix != 0, LevelWarning, "maintenance until %s", time.Unix(server.MaintenanceEndUnix, 0).UTC().Format(time.RFC3339))
 	addPart(!server.Reachable && server.ReplacedBy == 0, LevelFailing, "unreachable")
 	addPart(server.ReplacedBy != 0, LevelWarning, "replaced by server %d", server.ReplacedBy)
 	addPart(server.Reachable && failedCount > 0, LevelFailing, "%s failed", english.Plural(failedCount, "disk", ""))

@@ -108,7 +108,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus, refusa
 		}
 	}
 	addEach(p, "Unreachable volume servers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
-		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0 && refusals[server.Location.GetAddress()] == ""
+		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0 && server.MaintenanceEndUnix == 0 && refusals[server.Location.GetAddress()] == ""
 	})
 	addEach(p, "Volume servers that are cut off from others, and get no uploads", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		return server.Location.GetAddress(), server.IsIsolated

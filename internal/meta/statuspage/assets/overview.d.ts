@@ -20,7 +20,7 @@ interface ClusterStatus {
   moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];
   rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean;
 }
-interface ServerStatus { id: number; location: { address: string }; rack: string; reachable: boolean; disks: DiskDetail[] }
+interface ServerStatus { id: number; location: { address: string; zone: string }; rack: string; reachable: boolean; disks: DiskDetail[] }
 interface DiskDetail { capacityBytes: string; freeBytes: string; replicaCount: number; missing: boolean; path: string; reason: string }
 interface Move { volume: number; source: string; target: string; sizeBytes: string; copiedBytes: string }
 interface Compaction { volume: number; server: string; sizeBytes: string; garbageBytes: string }

@@ -4,7 +4,7 @@
 import { createElement, createRow, formatBytes, formatCount, getElement, sumValues, updateChildren, updateText } from "./elements.js";
 
 /**
- * @typedef {{id: number, address: string, rack: string, state: Verdict, diskProblems: string[],
+ * @typedef {{id: number, address: string, zone: string, rack: string, state: Verdict, diskProblems: string[],
  *   diskCount: number, replicaCount: number, freeBytes: number, capacityBytes: number, percentFull: number}} ServerRow
  * @typedef {{heading: string, getKey: (row: ServerRow) => number | string, render?: (row: ServerRow) => Node | string}} Column
  */
@@ -16,6 +16,7 @@ const COLUMNS = [
   { heading: "Server", getKey: (row) => row.address },
   { heading: "State", getKey: (row) => `${LEVELS_BY_SEVERITY.indexOf(row.state.level)} ${row.state.summary}`, render: createState },
   { heading: "Full", getKey: (row) => row.percentFull, render: createGauge },
+  { heading: "Zone", getKey: (row) => row.zone },
   { heading: "Rack", getKey: (row) => row.rack },
   { heading: "Id", getKey: (row) => row.id },
   { heading: "Disks", getKey: (row) => row.diskCount },
@@ -47,7 +48,7 @@ function summarizeServer(server, state) {
   const freeBytes = sumValues(disks.map((disk) => disk.freeBytes));
   const capacityBytes = sumValues(disks.map((disk) => disk.capacityBytes));
   return {
-    id: server.id, address: server.location.address, rack: server.rack, state,
+    id: server.id, address: server.location.address, zone: server.location.zone, rack: server.rack, state,
     diskProblems: server.disks.filter((disk) => disk.path && disk.reason).map((disk) => `${disk.path}: ${disk.reason}`),
     diskCount: disks.length, replicaCount: sumValues(server.disks.map((disk) => disk.replicaCount)),
     freeBytes, capacityBytes, percentFull: capacityBytes ? 100 - (100 * freeBytes) / capacityBytes : 0,
@@ -65,7 +66,7 @@ function compareRows(a, b) {
 function renderRows() {
   const words = search.value.toLowerCase().split(/\s+/);
   const matches = rows.filter((row) => {
-    const text = [row.address, row.rack, row.state.summary, ...row.diskProblems].join(" ").toLowerCase();
+    const text = [row.address, row.zone, row.rack, row.state.summary, ...row.diskProblems].join(" ").toLowerCase();
     return words.every((word) => text.includes(word));
   });
   updateChildren("server-rows", matches.sort(compareRows).map((row) =>

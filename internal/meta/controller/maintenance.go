@@ -1,0 +1,136 @@
+package controller
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// selectServers is linearizable. It leaves out a server whose address another one has taken.
+func (c *Controller) selectServers(ctx context.Context, selector *protocol.ServerSelector) (ids []uint32, err error) {
+	if err := c.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	servers, rack, zone := c.state.Servers(), selector.GetRack(), selector.GetZone()
+	if selector.GetServer() != "" {
+		server, err := c.findServer(selector.Server)
+		if err != nil {
+			return nil, err
+		}
+		servers = []*metadata.Server{server}
+	} else if rack == "" && zone == "" {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "name a server, a rack or a zone")
+	}
+	for _, server := range servers {
+		if rack != "" && server.Rack != rack || zone != "" && server.Location.Zone != zone || c.health.isReplaced(server.ID) && !server.IsInMaintenance() {
+			continue
+		}
+		ids = append(ids, server.ID)
+		if firstZone := c.state.Server(ids[0]).Location.Zone; firstZone != server.Location.Zone {
+			return nil, rpc.Errorf(rpc.InvalidArgument, "the zones %q and %q both have a rack %q; name the zone too", firstZone, server.Location.Zone, rack)
+		}
+	}
+	if len(ids) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "no volume server matches server %.256q, rack %.256q and zone %.256q", selector.GetServer(), rack, zone)
+	}
+	return ids, nil
+}
+
+func (c *Controller) describeSelection(ids []uint32) *protocol.SelectedServers {
+	selected := new(protocol.SelectedServers)
+	for _, id := range ids {
+		selected.Addresses = append(selected.Addresses, c.getAddress(id))
+	}
+	return selected
+}
+
+func (c *Controller) checkStop(ctx context.Context, selector *protocol.ServerSelector) (*protocol.SelectedServers, error) {
+	ids, err := c.selectServers(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	return c.describeSelection(ids), c.checkAbsence(ids)
+}
+
+// checkAbsence fails if, without the servers of ids, one of their volumes would have fewer than a quorum of
+// verified copies of a file, or no volume would take uploads. Servers in maintenance may stop at any time, so they count as absent.
+func (c *Controller) checkAbsence(ids []uint32) error {
+	assessor, isSelected := c.newReplicaAssessor(), map[uint32]bool{}
+	for _, id := range ids {
+		isSelected[id] = true
+	}
+	for id, disk := range assessor.disks {
+		if isSelected[disk.server.ID] || disk.server.IsInMaintenance() || !c.config.IsReachabilityKnown(disk.server.ID) {
+			disk.isAvailable = false
+			assessor.disks[id] = disk
+		}
+	}
+	var endangered []uint32
+	takesUploads := false
+	for _, volume := range c.state.ListVolumes(0, math.MaxInt) {
+		isAffected := slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool { return isSelected[replica.Server] })
+		hasQuorum := volume.ReplicaSet().HasVoterMajority(func(index int) bool { return assessor.isAvailable(volume, volume.Replicas[index]) })
+		takesUploads = takesUploads || volume.State == metadata.Writable && hasQuorum
+		if !isAffected {
+			continue
+		}
+		if status, found := c.state.GetVolumeStatus(volume.ID); found && status.LiveCount > 0 &&
+			(!hasQuorum || !replicaset.HasCopyQuorum(assessor.countVerifiedCopies(status))) {
+			endangered = append(endangered, volume.ID)
+		}
+	}
+	switch {
+	case len(endangered) > 0:
+		return rpc.Errorf(rpc.Conflict, "volumes that would have fewer than two verified copies outside maintenance: %d, such as %v; see smalti admin volumes %d",
+			len(endangered), endangered[:min(len(endangered), 5)], endangered[0])
+	case !takesUploads && !c.IsOutOfSpace():
+		return rpc.Errorf(rpc.Conflict, "no writable volume would have two available replicas outside maintenance")
+	}
+	return nil
+}
+
+func (c *Controller) setMaintenance(ctx context.Context, request *protocol.MaintenanceRequest) (*protocol.SelectedServers, error) {
+	ids, err := c.selectServers(ctx, request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.state.CheckFinalized(); err != nil {
+		return nil, rpc.Errorf(rpc.Conflict, "maintenance: %w", err)
+	}
+	command := &metadata.ConfigureServer{Action: metadata.ConfigureServer_SET_MAINTENANCE, MaintainedServers: ids}
+	if request.DurationSeconds > 0 {
+		bounds, err := c.config.ReadClock(ctx)
+		if err != nil {
+			return nil, err
+		}
+		command.TimeUnix = bounds.Earliest.Add(time.Second).Unix() + int64(request.DurationSeconds)
+	}
+	return c.describeSelection(ids), c.configure(ctx, command)
+}
+
+// expireMaintenance ends each maintenance whose time is over by the clocks of a majority. The next round repeats whatever fails.
+func (c *Controller) expireMaintenance(ctx context.Context) {
+	servers := slices.DeleteFunc(slices.Clone(c.state.Servers()), func(server *metadata.Server) bool { return !server.IsInMaintenance() })
+	if len(servers) == 0 {
+		return
+	}
+	bounds, err := c.config.ReadClock(ctx)
+	if err != nil {
+		return
+	}
+	command := &metadata.ConfigureServer{Action: metadata.ConfigureServer_EXPIRE_MAINTENANCE, TimeUnix: bounds.Earliest.Unix()}
+	for _, server := range servers {
+		if server.MaintenanceEndUnix <= command.TimeUnix {
+			command.MaintainedServers = append(command.MaintainedServers, server.ID)
+		}
+	}
+	if len(command.MaintainedServers) > 0 && c.configure(ctx, command) == nil {
+		c.logger.Info("maintenance has expired", "servers", command.MaintainedServers)
+	}
+}
