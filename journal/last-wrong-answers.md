@@ -16,7 +16,7 @@
 - The first version refused every cutover that followed a rebuild until the finalize, without asking any disk. The stored cluster of 0.3.0 has such a cutover and no missed delete, and stopped serving it.
   Metadata nodes now ask the servers, and tolerate one silent server, since a delete is on two.
 - Any volume that kept uncommitted copies and had lost two initial disks counted as incomplete, so three routine replacements made a complete rebuild ask for seven waivers.
-  Only a restart of a majority can lose a commit, and the list of keys now records whether one preceded it.
+  Only a restart of a majority can lose a commit, and the list of keys now records whether the log itself doubted the volume's unsaved ids. The cluster's restart count did not suffice, since it also covers later volumes.
 - A test of forgotten disks waived one of eight incomplete volumes, and required that the next rebuild found none. It had asserted the second bug.
 
 ## Limits

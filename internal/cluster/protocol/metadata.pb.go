@@ -2945,8 +2945,10 @@ type GetFileStatesResponse struct {
 	RestartCount uint32 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// The restart count for which the volume was confirmed before the call, or 0.
 	ConfirmedRestartCount uint32 `protobuf:"varint,7,opt,name=confirmed_restart_count,json=confirmedRestartCount,proto3" json:"confirmed_restart_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Two initial voters may store a saved file that committed lacks, since the log may have lost its commit.
+	MayLackCommits bool `protobuf:"varint,20,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetFileStatesResponse) Reset() {
@@ -3026,6 +3028,13 @@ func (x *GetFileStatesResponse) GetConfirmedRestartCount() uint32 {
 		return x.ConfirmedRestartCount
 	}
 	return 0
+}
+
+func (x *GetFileStatesResponse) GetMayLackCommits() bool {
+	if x != nil {
+		return x.MayLackCommits
+	}
+	return false
 }
 
 // ConfirmRequest asks whether the log has all deletes of a volume after a restart of a majority.
@@ -3569,7 +3578,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xb7\x02\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xe1\x02\n" +
 	"\x15GetFileStatesResponse\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x03(\x06R\tcommitted\x12\x18\n" +
@@ -3577,7 +3586,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x03(\x06R\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x05 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\x12#\n" +
 	"\rrestart_count\x18\x06 \x01(\rR\frestartCount\x126\n" +
-	"\x17confirmed_restart_count\x18\a \x01(\rR\x15confirmedRestartCount\"\x86\x01\n" +
+	"\x17confirmed_restart_count\x18\a \x01(\rR\x15confirmedRestartCount\x12(\n" +
+	"\x10may_lack_commits\x18\x14 \x01(\bR\x0emayLackCommits\"\x86\x01\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x15\n" +
 	"\x03key\x18\x02 \x01(\rH\x00R\x03key\x88\x01\x01\x12\x18\n" +

@@ -829,7 +829,7 @@ func (x *Evidence) GetPinnedDigests() []*PinnedDigest {
 type KeySet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bitmap []uint64               `protobuf:"fixed64,1,rep,packed,name=bitmap,proto3" json:"bitmap,omitempty"`
-	// The log had restarted its majority by then, so it may have lost a commit.
+	// As in GetFileStatesResponse.
 	MayLackCommits bool `protobuf:"varint,2,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

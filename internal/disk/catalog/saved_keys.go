@@ -15,7 +15,8 @@ func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap, 
 		return
 	}
 	recorded := bitmap.Bitmap(entry.SavedKeys.GetBitmap())
-	if entry.SavedKeys == nil || live.Subtract(recorded).Count() > 0 || recorded.Subtract(committed).Subtract(deleted).Count() > 0 {
+	if entry.SavedKeys == nil || entry.SavedKeys.MayLackCommits && !mayLackCommits ||
+		live.Subtract(recorded).Count() > 0 || recorded.Subtract(committed).Subtract(deleted).Count() > 0 {
 		entry.SavedKeys, c.unsynced[volume] = &protocol.KeySet{Bitmap: live, MayLackCommits: mayLackCommits}, true
 	}
 }

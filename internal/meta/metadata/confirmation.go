@@ -75,6 +75,12 @@ func (s *State) MayLackCommits(volume *Volume) bool {
 	return volume.KeepsUncommitted && volume.Import == nil && (volume.ID < s.GetLastRestart().GetNextVolume() || volume.IsRebuilt())
 }
 
+// MayHaveSavedUncommittedFile reports whether the reports of the initial voters leave open that some key of a volume without a commit was saved.
+func (s *State) MayHaveSavedUncommittedFile(id uint32) bool {
+	status, found := s.GetVolumeStatus(id)
+	return found && s.MayLackCommits(status.Volume) && readstate.MayBeSaved(status.ListReportedEvidence())
+}
+
 // ListReportedEvidence returns what is known of every key without a commit before a replica is asked. The index is the replica id minus 1.
 func (v *VolumeStatus) ListReportedEvidence() (voters [replicaset.VoterCount]readstate.Evidence) {
 	for index := range voters {

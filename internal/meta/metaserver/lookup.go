@@ -213,6 +213,7 @@ func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFi
 		return nil, err
 	}
 	defer release()
+	mayLackCommits := s.state.MayHaveSavedUncommittedFile(request.Volume) // A later commit is in the bitmaps.
 	response, err := s.state.GetFileStates(request.Volume, request.Replica)
 	if errors.Is(err, metadata.ErrVolumeDropped) {
 		return &protocol.GetFileStatesResponse{Volume: metadata.EncodeDroppedVolume(request.Volume)}, nil
@@ -220,5 +221,6 @@ func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFi
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found", request.Volume)
 	}
 	response.RestartCount, response.ConfirmedRestartCount = s.state.GetLastRestart().GetCount(), confirmedRestartCount
+	response.MayLackCommits = mayLackCommits
 	return response, nil
 }

@@ -120,7 +120,7 @@ func (m *Manager) LoadFileStates(ctx context.Context, d *Disk, id storage.Replic
 	}
 	(*bitmap.Bitmap)(&states.Deleted).AddAll(missed)
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && !states.Volume.MayLackFiles && m.config.Version.Get() >= version.Cluster4 {
-		d.catalog.SetSavedKeys(id.Volume, states.Committed, states.Deleted, states.Volume.KeepsUncommitted && states.RestartCount > 0 && !states.Volume.IsRebuilt())
+		d.catalog.SetSavedKeys(id.Volume, states.Committed, states.Deleted, states.MayLackCommits)
 	}
 	return states, nil
 }
