@@ -43,3 +43,16 @@ func TestDropOfTheLastLostImportVolumeSuspendsTheImport(t *testing.T) {
 		require.Equal(t, id == last, c.GetImportPhase().IsSuspended())
 	}
 }
+
+func TestWaiverOfALostMapSuspendsTheImportUntilTheDeletesAreRepeated(t *testing.T) {
+	c := newCluster(t)
+	c.Reserve(50)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster4), CheckedIndex: c.Index()}))
+	id := c.OpenImport(2, 0)
+	c.Import(2, &importRequest{Action: protocol.ChangeImportRequest_PUBLISH, MapFile: protocol.PackFile(id, 1), MapVersion: 1, Switches: true})
+	require.NoError(t, c.TryChange(id, &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, IsMapLost: true}))
+	state, _ := c.GetImport(2)
+	require.Zero(t, state.MapFile)
+	require.True(t, state.IsSwitched, "only the resumption undoes the cutover")
+	require.True(t, c.GetImportPhase().IsSuspended())
+}
