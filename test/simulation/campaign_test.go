@@ -47,6 +47,8 @@ func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
 		overlay.Edit{Path: "seaweed/format/identity.go", Original: "status.Ino, status.Ctim.Nano()", Replacement: "1, status.Size"},
 		overlay.Edit{Path: "seaweed/importer/importer.go", Original: "os.Getpid()", Replacement: "1"},
 		overlay.Edit{Path: "net/admission/saturation.go", Original: "metrics.Read(sample)", Replacement: "if true { return 0 }"},
+		// A seed has too few deletes to use up the real reserve.
+		overlay.Edit{Path: "disk/catalog/sync.go", Original: "reserveSize = 64 << 10", Replacement: "reserveSize = 2 << 10"},
 	)...)
 }
 
