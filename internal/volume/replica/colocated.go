@@ -54,18 +54,37 @@ func (m *Manager) describeColocatedReplicas(open *Replica) (statuses []metaclien
 	if restartCount == 0 || !slices.ContainsFunc(open.Volume().Replicas, isColocated) {
 		return nil
 	}
+	addStatus := func(replicaID uint32, stats storage.Stats) {
+		statuses = append(statuses, metaclient.ReplicaStatus{
+			Volume: open.volumeID, Replica: replicaID, SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
+			MissingCount: protocol.UnknownMissingCount, MayHaveUncommitted: true, RestartCount: restartCount,
+		})
+	}
+	for _, replicaID := range m.listEmptyColocatedReplicas(open.volumeID) {
+		addStatus(replicaID, storage.Stats{})
+	}
 	for _, r := range m.OpenColocatedReplicas(open.volumeID) {
 		if r.confirmation.restartCount.Load() < restartCount {
 			r.StartLoading()
 			continue
 		}
-		stats := r.store.GetStats()
-		statuses = append(statuses, metaclient.ReplicaStatus{
-			Volume: r.volumeID, Replica: r.id, SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
-			MissingCount: protocol.UnknownMissingCount, MayHaveUncommitted: true, RestartCount: restartCount,
-		})
+		addStatus(r.id, r.store.GetStats())
 	}
 	return statuses
+}
+
+// listEmptyColocatedReplicas returns the ids of those that have neither a store nor a tombstone. Only an open replica gets a store.
+func (m *Manager) listEmptyColocatedReplicas(volumeID uint32) (ids []uint32) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	_, members := m.listColocatedMembersLocked(volumeID)
+	for _, member := range members {
+		d := m.findUsableDiskLocked(member.Disk)
+		if d != nil && d.stores[storage.ReplicaID{Volume: volumeID, Replica: member.Id}] == nil && d.catalog.ListTombstonesExcept(volumeID, nil).Count() == 0 {
+			ids = append(ids, member.Id)
+		}
+	}
+	return ids
 }
 
 func (m *Manager) listColocatedMembersLocked(volumeID uint32) (volume *protocol.Volume, members []*protocol.VolumeMember) {

@@ -126,7 +126,7 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 		return nil, err
 	}
-	if m.isEmptyLearner(request.Volume, request.Replica) {
+	if m.isEmptyLearner(request.Volume, request.Replica) || slices.Contains(m.listEmptyColocatedReplicas(request.Volume), request.Replica) {
 		return new(protocol.ConfirmResponse), nil
 	}
 	r := m.findReplica(request.Volume, request.Replica)
