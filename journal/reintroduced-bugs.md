@@ -123,7 +123,7 @@ The whole population, in that order:
 ## The sample
 
 Numbers 1 and 19 concern the restore of import state from returning disks. That code is gone, since such disks are fenced, so 21 and 22 replace them.
-[`experiments/lasting-faults`](../experiments/lasting-faults/README.md) has the edits, and the additions below. For an entry with several fixes, they undo the main ones, not each. The edit of 21 also undoes the later fix that would hide it.
+[`fixed_bugs_test.go`](../test/simulation/fixed_bugs_test.go) has the edits. For an entry with several fixes, they undo the main ones, not each. The edit of 21 also undoes the later fix that would hide it.
 
 ## First try: 0 of 20
 
@@ -131,47 +131,57 @@ No seed from 1 to 30 failed, with three rounds each. To save CPU time, 19 bugs w
 
 Every fault ended before liveness was checked, SeaweedFS had one replica and no vacuum, and nothing checked a 409, a stall or a slow download.
 
-## Second try: 11 of 20, which misses the goal
+## Second try: 11 of 20. Third try: 15 of 20
 
-The additions were written with the bugs known, so this score does not estimate the share of unknown bugs that the simulation finds.
-Each bug ran only on ordinary seeds with a relevant fault, so the seed is an upper bound of the first that fails. Each seed passed without its bug.
-The seeds are from before the removal of the last three failed attempts below, which changed what every seed does. They were not measured again.
+The additions were written with the bugs known, so these scores do not estimate the share of unknown bugs that the simulation finds. Only the first try does.
+Each bug ran on the first round of those ordinary seeds whose first fault is relevant, so the seed is an upper bound of the first that fails. Each seed passed without its bug.
+The seeds are those of `44951467`, apart from the last row's. Every later change moves them, and `make simulate-system-mutations` was not run as a whole.
 
-| Bug | Seed | Addition |
+| Bug | Try | Seed | Addition |
+|---|---|---|---|
+| `conflict-and-gone-without-evidence` | 2 | 1 | Another content for each replica; refusals must be true |
+| `import-undoes-lost-request` | 2 | 8 | Old replicas that lose deletes, and vacuums |
+| `finalize-precedes-catalogs` | 2 | 8 | An acknowledged forwarding must be synced on a volume disk |
+| `import-undoes-conditional-delete` | 2 | 8 | Conditional deletes. It shows the entry's second symptom |
+| `migration-skips-stopped-server` | 2 | 42 | An early `forward --stop` |
+| `read-errors-erase-files` | 2 | 62 | Restarts with unreadable files |
+| `delete-truncates-download` | 2 | 78 | A receive window; downloads must finish |
+| `displaced-copy-is-not-used` | 2 | 103 | All copies but that of a stopped server become corrupt |
+| `deletes-hide-a-stalled-move` | 2 | 105 | A lasting isolation; stalls must be reported |
+| `deletes-during-vacuum-return` | 2 | 232 | Direct deletes at SeaweedFS, and vacuums |
+| `undetected-restore` | 3 | 37 | A restore just after an upload |
+| `moved-empty-volume-not-dropped` | 3 | 124 | Empty sealed volumes must be dropped |
+| `shadowed-holder-is-never-read` | 3 | 372 | The disks of two servers move to a third |
+| `rebuild-leaves-one-holder` | 3 | 946 | A rebuild during a move, whose learner then stops |
+| `deletes-fail-on-full-disks` | 2 | 446 | Lasting full disks. In the third try, over 100 runs missed it, until the catalog's reserve was scaled from 64 to 2 KiB |
+
+| Missed | Runs | Likely reason |
 |---|---|---|
-| `read-errors-erase-files` | 1 | Restarts with unreadable files |
-| `conflict-and-gone-without-evidence` | 1 | Another content for each replica; refusals must be true |
-| `import-undoes-lost-request` | 2 | Old replicas that lose deletes, and vacuums |
-| `displaced-copy-is-not-used` | 2 | All copies but that of a stopped server become corrupt |
-| `delete-truncates-download` | 2 | A receive window; downloads must finish |
-| `finalize-precedes-catalogs` | 3 | An acknowledged forwarding must be synced on a volume disk |
-| `deletes-hide-a-stalled-move` | 4 | A lasting isolation; stalls must be reported |
-| `import-undoes-conditional-delete` | 4 | Conditional deletes. It shows the entry's second symptom |
-| `migration-skips-stopped-server` | 6 | An early `forward --stop` |
-| `deletes-fail-on-full-disks` | 30 | Lasting full disks |
-| `deletes-during-vacuum-return` | 279 | Direct deletes at SeaweedFS, and vacuums |
-
-| Missed | Runs | Reason |
-|---|---|---|
-| `undetected-restore` | 18 | Unknown. All had a restore; a later defense may hide the edit |
-| `shadowed-holder-is-never-read`, `rebuild-leaves-one-holder` | 12, 15 | The only failing seed of each also failed without the bug |
-| `moved-empty-volume-not-dropped` | 32 | No invariant requires a drop |
 | `deletes-rewrite-marks` | 0 | It needs millions of files, and a model of bandwidth |
-| `rebuild-forwards-deleted-files`, `rebuild-revives-dropped-volumes` | 0 | They need three absent replicas |
-| `drop-counts-move-target`, `recovery-takes-read-fault-for-absence` | 0 | No addition aimed at them |
+| `rebuild-forwards-deleted-files`, `rebuild-revives-dropped-volumes` | 30, 40 | All three replicas of one volume must be absent |
+| `recovery-takes-read-fault-for-absence` | 30 | Whole files are unreadable, never single sectors |
+| `drop-counts-move-target` | 20 | It needs a move, two stopped voters, an emptied volume and a restore |
 
-## Failed attempts
+## Wrong guesses
 
-These additions failed without any reintroduced bug, and are not in the simulation. No cause was found, so each may be a bug of the product.
+| Symptom | Guess | Cause |
+|---|---|---|
+| Ids that were never saved kept a 503 | Over 4,096 uncommitted copies, or a store that was never created | Voters that were removed before the finalize left no record that they had no uncommitted copy |
+| A saved file was unreadable with one server down | The rebuild during a move | That seed had no rebuild: two replicas were on one server, and only one could confirm the volume. In three others, the rebuild had itself gone without a server |
+| Deleted bytes stayed in a replica without garbage | The accounting of punched holes | From reading the code: a load of the file states learned of the delete first, so the feed skipped its tombstone |
+| Seeds are slow | One hot function | The profile is flat: the log has 14% and the controller 9%. Nothing was changed |
 
-| Addition | Failure |
-|---|---|
-| Two of three disasters interrupt an import or a drain | In 2 of 50 seeds, the status kept "Disks with drops or files that the metadata lacks". In 1, `accept-loss` was refused after the declaration. In 1 of 21 others, a deleted file stayed in a replica that reported no garbage |
-| The disks of two servers move to a third, and they get new ones | A move made no progress for four minutes, and its volume kept two copies |
-| A rebuild during a move, whose target then stops | A saved file was unreadable for four minutes, with only that server down |
-| Empty sealed volumes must be dropped | It failed with the bug, but also in 2 of 21 seeds without it, both with a power loss of many machines. With an exception for recorded restarts, it never failed |
+## What the invariants do not demand
+
+- A rebuild with every disk may leave a moved volume incomplete, as in 3 of 600 seeds. It counts former replicas by their disks, and a disk can have had two. The operator may waive such volumes.
+- A file with competing contents may stay undecided after a rebuild in the round of its upload.
+- One seed in about 2,000 reported a stalled move only after 90 to 105 s. The cause is unknown, and the invariant is unchanged.
 
 ## New bugs, fixed
 
 - In a dropped volume, the repeat of a conditional delete got 404 instead of 202, at volume servers and at gateways.
 - An interrupted write of a displaced copy left `displaced.tmp`, which kept the bytes of a deleted file.
+- The first three causes above.
+- With three replicas on one server, the move of the first made the others look well placed, and could not end without them.
+- A waiver kept a cutover whose map only lost disks had.
+- The source of a move that restarted during it was erased without a comparison, although all other copies had become corrupt meanwhile.
