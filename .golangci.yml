@@ -158,6 +158,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/net
             - github.com/mosaic-lens/smalti/internal/log
             - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/internal/index
             - github.com/mosaic-lens/smalti/client
         client:

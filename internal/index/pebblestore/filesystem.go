@@ -55,7 +55,7 @@ func (f fileSystem) Open(name string, options ...pebblevfs.OpenOption) (pebblevf
 }
 
 func (f fileSystem) OpenDir(name string) (pebblevfs.File, error) {
-	return directory{fs: f.fs, name: name}, nil
+	return directory{system: f, name: name}, nil
 }
 
 func (f fileSystem) Remove(name string) error {
@@ -161,12 +161,19 @@ func (*file) Fd() uintptr       { return pebblevfs.InvalidFd }
 // directory is an open directory, which Pebble only syncs and closes.
 type directory struct {
 	pebblevfs.File
-	fs   vfs.FS
-	name string
+	system fileSystem
+	name   string
 }
 
-func (d directory) Sync() error { return d.fs.SyncDir(d.name) }
-func (directory) Close() error  { return nil }
+// Sync fails the store instead of returning an error, at which Pebble would panic.
+func (d directory) Sync() error {
+	if err := d.system.fs.SyncDir(d.name); err != nil {
+		d.system.store.setFailure(err)
+	}
+	return nil
+}
+
+func (directory) Close() error { return nil }
 
 type fileInfo struct {
 	name string
