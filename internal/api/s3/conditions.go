@@ -21,6 +21,8 @@ func parseWriteCondition(header http.Header) (*schema.Condition, error) {
 	switch {
 	case strings.Contains(ifMatch, ",") || strings.Contains(ifNoneMatch, ",") || header["If-Unmodified-Since"] != nil:
 		return nil, s3error.NotImplemented.Errorf("a write supports only If-Match and If-None-Match, each with one ETag or *")
+	case ifMatch == "" && header["If-Match"] != nil:
+		ifMatch = `""` // An empty list matches no ETag, whereas an empty Condition.IfMatch is no condition.
 	case ifMatch == "" && ifNoneMatch == "":
 		return nil, nil
 	}
