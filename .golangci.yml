@@ -160,6 +160,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/process
             - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/internal/index
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/client
         client:
           list-mode: lax

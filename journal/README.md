@@ -30,6 +30,8 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
 | [importer](importer.md) | `smalti import`: merging replicas, chunked files, its bandwidth, and the move of a million files |
 | [replica-sets](replica-sets.md) | Roles and quorums in one pure package, and the proof that they intersect |
+| [collections](collections.md) | Collections and their writable volumes |
+| [expiry](expiry.md) | Expiry |
 
 ## Refusing instead of guessing
 
@@ -43,15 +45,16 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [import-conflicts](import-conflicts.md) | Keys on which SeaweedFS's replicas differ |
 | [migration](migration.md) | Serving only from cluster version 3 on |
 | [safe-defaults](safe-defaults.md) | Orphan lists, caching, batch signatures and hosts |
+| [last-wrong-answers](last-wrong-answers.md) | The six wrong answers that the five rules left |
 
 ## The name index
-
-The binary does not use it yet.
 
 | Entry | Subject |
 |---|---|
 | [name-index-state](name-index-state.md) | The state machine of buckets, names and uploads |
 | [name-index-node](name-index-node.md) | A second replicated log, with its rows in Pebble |
+| [name-index-service](name-index-service.md) | Running the name index |
+| [s3-api](s3-api.md) | The S3 API: one call of the index for a small request |
 
 ## Uploads and reads
 
@@ -66,6 +69,8 @@ The binary does not use it yet.
 | [read-barrier](read-barrier.md) | The check for deletes on every read, against leases |
 | [read-path](read-path.md) | Cached reads, and the read cache |
 | [read-cold](read-cold.md) | Cold reads of large files in volume format 2 |
+| [replica-split](replica-split.md) | Splitting the volume server's replica package |
+| [barrier-pacing](barrier-pacing.md) | A cluster-wide limit on read barriers |
 
 ## Storage and disks
 
@@ -82,6 +87,9 @@ The binary does not use it yet.
 | [maintenance](maintenance.md) | Repair, scrub and compaction beside uploads |
 | [idle-time](idle-time.md) | Background work in a disk's idle time |
 | [disk-health](disk-health.md) | Detecting failed, hung, slow and unmounted disks |
+| [external-journal](external-journal.md) | Fewer seeks for a photo: prewritten blocks or a journal on flash |
+| [repair-pipeline](repair-pipeline.md) | Repair over long and slow links |
+| [stripe-layout](stripe-layout.md) | The layout of an encoded volume |
 
 ## Interfaces
 
@@ -108,6 +116,9 @@ The binary does not use it yet.
 | [small-files](small-files.md) | Small files over HTTP: the floor of their CPU, idle servers and tiny volumes |
 | [wake-up-cost](wake-up-cost.md) | The CPU time of waking threads |
 | [timer-slack](timer-slack.md) | Fewer wake-ups through the kernel's timer slack |
+| [bulk-deletes](bulk-deletes.md) | Bulk deletes |
+| [outage-recovery](outage-recovery.md) | Uploads straight after an outage |
+| [peer-listener](peer-listener.md) | A listen queue for peers and health checks |
 
 ## Measurements
 
@@ -135,6 +146,7 @@ The binary does not use it yet.
 | [package-layout](package-layout.md) | Groups of packages, and the check of their imports |
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
 | [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
+| [environment-assumptions](environment-assumptions.md) | Assumptions about the environment |
 
 ## Bugs
 

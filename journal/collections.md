@@ -29,3 +29,18 @@ Settings reach the volume servers in the `Sync` call that precedes every read, a
 A read token is not a JWT. Three lines of a standard library sign it, and verifying needs no JSON. It names its file, since a token for another file must get 403 and a forged one 401.
 
 A reserved collection has no key. Its callers name it in each read and delete, and need the role of a client. A key would have needed a fetch, a cache and a clock in every gateway.
+
+## Measurements
+
+`BenchmarkCollections`: 1 KiB files, six volume servers on tmpfs, four threads in each process, three alternating runs of 50,000 operations. The 32 cores had a load of about 70, so the CPU time says more than the rate.
+
+| Operation | Thousands/s | Server CPU, µs each |
+|---|---|---|
+| Upload, default collection | 82, 103, 88 | 81, 73, 70 |
+| Upload, 20 collections | 83, 105, 99 | 100, 89, 91 |
+| Upload with a ttl | 93, 93, 92 | 82, 74, 77 |
+| Read, default collection | 73, 102, 79 | 57, 48, 54 |
+| Read, private | 91, 94, 92 | 55, 54, 53 |
+
+Twenty collections cost 22 to 29% more CPU, probably because each write covers fewer files of a volume. Saturated servers were not measured.
+At a load of about 100, the first upload to one of 1,000 idle collections took 59 ms, and 103 and 90 ms while a metadata node was paused.

@@ -246,6 +246,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.changeVolumes(ctx, planner, changes, now)
 	c.removeReplacedServers(ctx)
 	c.expireFiles(ctx)
+	c.expireMaintenance(ctx)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))

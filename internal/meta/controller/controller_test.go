@@ -101,7 +101,7 @@ func TestDeadServerIsReplacedAfterTheGracePeriod(t *testing.T) {
 	require.Zero(t, s.countAddedReplicas())
 	require.EqualValues(t, replicaCount, s.getStatus().DegradedVolumeCount)
 	require.NoError(t, testutil.GatherAndCompare(s.registry, strings.NewReader(`
-		# HELP smalti_cluster_unreachable_servers Volume servers without a recent heartbeat.
+		# HELP smalti_cluster_unreachable_servers Volume servers without a recent heartbeat, outside maintenance.
 		# TYPE smalti_cluster_unreachable_servers gauge
 		smalti_cluster_unreachable_servers 1
 	`), "smalti_cluster_unreachable_servers"))
