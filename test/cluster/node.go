@@ -30,6 +30,8 @@ const (
 type Node struct {
 	Role          string   `json:"role"`
 	Index         int      `json:"index"`
+	Zone          string   `json:"zone"`
+	Rack          string   `json:"rack"`
 	Address       string   `json:"http_address"`
 	S3Address     string   `json:"s3_address"`
 	PID           int      `json:"pid"`

@@ -26,6 +26,7 @@ const (
 )
 
 type volumeDetail struct {
+	ID            int
 	LiveFileCount int
 	Replicas      []struct{ Address string }
 }

@@ -36,6 +36,7 @@ type cluster struct {
 	network           *harness.Network
 	machines          []*machine
 	metadataAddresses []string
+	hasZones          bool
 	processes         sync.WaitGroup
 
 	// application has only an endpoint.
@@ -47,13 +48,15 @@ type cluster struct {
 func (s *simulation) startCluster() {
 	s.network, s.round = harness.NewNetwork(s.seed), &round{severity: transient}
 	s.application = &machine{address: "application:1", endpoint: s.network.Listen("application:1")}
+	serverCount := maxVolumeServerCount - s.random.IntN(3)
+	s.hasZones = serverCount == maxVolumeServerCount && !s.drawOneIn(4)
 	for index := range drawElement(s, []int{3, 5}) {
 		s.metadataAddresses = append(s.metadataAddresses, fmt.Sprintf("m%d:1", index))
 	}
 	for index := range s.metadataAddresses {
 		s.addMetadataNode(index)
 	}
-	for range maxVolumeServerCount - s.random.IntN(3) {
+	for range serverCount {
 		s.addVolumeServer()
 	}
 	s.addMachine(&machine{address: gatewayAddress, role: gatewayRole, newService: func(_ vfs.FS, _ []string, environment node.Environment) (node.Service, error) {
@@ -75,7 +78,9 @@ func (s *simulation) addMetadataNode(index int) {
 			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold,
 		}
 	}
+	s.labelMachine(m)
 	m.newService = func(system vfs.FS, directories []string, environment node.Environment) (node.Service, error) {
+		environment.Zone = m.zone
 		server, err := metaserver.New(newConfig(system, directories[0]), environment)
 		return gateway.WrapMetadataSubmit(statuspage.Wrap(server, clusterID, environment), server.CheckMajority, s.metadataAddresses, environment), err
 	}
@@ -88,9 +93,11 @@ func (s *simulation) addVolumeServer() {
 	for range 1 + s.random.IntN(2) {
 		m.disks = append(m.disks, s.newDisk())
 	}
+	s.labelMachine(m)
 	m.newService = func(system vfs.FS, directories []string, environment node.Environment) (node.Service, error) {
+		environment.Zone = m.zone
 		server, err := volumeserver.New(volumeserver.Config{
-			ClusterID: clusterID, Address: m.address, MetadataAddresses: s.metadataAddresses,
+			ClusterID: clusterID, Address: m.address, Rack: m.rack, MetadataAddresses: s.metadataAddresses,
 			FileSystem: system, Directories: directories, DiskCapacity: 1 << 30, ReadCacheSize: 1 << 20,
 		}, environment)
 		return gateway.WrapSubmit(server, s.metadataAddresses, environment), err

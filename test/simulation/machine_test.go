@@ -34,6 +34,7 @@ const supervisorDelay = 2 * time.Second
 type machine struct {
 	address    string
 	role       role
+	zone, rack string
 	disks      []*disk
 	newService func(system vfs.FS, directories []string, environment node.Environment) (node.Service, error)
 

@@ -55,10 +55,10 @@ func (t Topology) AddServer(serverID uint32, names DomainNames) (domains Domains
 	return domains
 }
 
-// FindWidestLevel returns the widest level at which servers name domainCount domains, or else ServerLevel.
+// FindWidestLevel returns the first level from widest on at which servers name domainCount domains, or else ServerLevel.
 // A server without a name adds no domain: it would get a replica of every volume.
-func FindWidestLevel(servers iter.Seq[Domains], domainCount int) Level {
-	for level := range ServerLevel {
+func FindWidestLevel(servers iter.Seq[Domains], widest Level, domainCount int) Level {
+	for level := widest; level < ServerLevel; level++ {
 		var numbers []int
 		for domains := range servers {
 			if domains.isNamed[level] && !slices.Contains(numbers, domains.Numbers[level]) {

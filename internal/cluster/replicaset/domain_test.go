@@ -18,7 +18,7 @@ func addServers(names ...DomainNames) (servers []Domains) {
 func TestWidestLevelCountsOnlyNamedDomains(t *testing.T) {
 	servers := addServers(DomainNames{RackLevel: "a", HostLevel: "1"}, DomainNames{RackLevel: "b", HostLevel: "2"}, DomainNames{HostLevel: "3"}, DomainNames{})
 	for domainCount, expected := range map[int]string{2: "rack", 3: "host", 4: "server"} {
-		require.Equal(t, expected, FindWidestLevel(slices.Values(servers), domainCount).String())
+		require.Equal(t, expected, FindWidestLevel(slices.Values(servers), ZoneLevel, domainCount).String())
 	}
 }
 

@@ -21,6 +21,8 @@ type AdminCommand struct {
 	Collection   collectionCommand   `cmd:"" help:"Create, change and list collections."`
 	Move         moveCommand         `cmd:"" help:"Move one replica to another server."`
 	Drain        drainCommand        `cmd:"" help:"Move all replicas off a server or a disk."`
+	OkToStop     okToStopCommand     `cmd:"" help:"Exit with 0 only if uploads, reads and deletes continue without these servers."`
+	Maintenance  maintenanceCommand  `cmd:"" help:"Announce the absence of a server, a rack or a zone."`
 	RemoveServer removeServerCommand `cmd:"" help:"Forget a stopped server that has no replicas."`
 	Rebalance    rebalanceCommand    `cmd:"" help:"Move replicas from the fullest disks to the emptiest."`
 	Seal         sealCommand         `cmd:"" help:"Close a volume to uploads."`

@@ -57,6 +57,8 @@ type Config struct {
 	ReadClock func(context.Context) (clock.Bounds, error)
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
+	// IsExcludedFromUploads, unless nil, is as in scheduler.Observation. IsIsolated, unless nil, is as in protocol.ServerStatus.
+	IsExcludedFromUploads, IsIsolated func(server uint32) bool
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
 	IsAwaitedAsWitness func(server uint32) bool
 	// IsHistoryConfirmed, unless nil, is false from a restart of a majority until the log has its record.
@@ -79,6 +81,7 @@ type Controller struct {
 	log         Log
 	logger      *slog.Logger
 	metrics     *metrics
+	copysets    *scheduler.CopysetIndex
 	health      *healthTracker
 	diskFaults  diskFaultTracker
 	stalls      *stallTracker
@@ -95,12 +98,18 @@ type Controller struct {
 	restartDrainRounds atomic.Int64
 
 	// Only Run's goroutine uses the remaining fields.
-	roundCount     int
-	ages           ageTracker
-	failures       compactionFailures
-	drops          dropChecks
-	retired        *retiredChecks
+	roundCount int
+	ages       ageTracker
+	failures   compactionFailures
+	drops      dropChecks
+	retired    *retiredChecks
+	lastRound  roundInputs
+}
+
+// roundInputs are the inputs of a round whose changes no event announces.
+type roundInputs struct {
 	settings       metadata.Settings
+	conditions     scheduler.Conditions
 	evacuatedDisks map[uint64]uint32
 }
 
@@ -116,7 +125,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		config.IsReachabilityKnown = func(uint32) bool { return true }
 	}
 	c := &Controller{
-		config: config, state: state, log: log, logger: environment.Logger,
+		config: config, state: state, log: log, logger: environment.Logger, copysets: scheduler.NewCopysetIndex(state),
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
 		retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
@@ -198,11 +207,12 @@ func (c *Controller) catchUpAndRunRound(ctx context.Context) {
 func (c *Controller) IsOutOfSpace() bool { return c.outOfSpace.Load() }
 
 func (c *Controller) newPlanner() *scheduler.Planner {
-	planner := scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	planner := scheduler.NewPlanner(c.config.Policy, c.state, c.copysets, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	planner.SetObservations(func(server uint32) scheduler.Observation {
 		return scheduler.Observation{
 			Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server), IsStalled: c.stalls.isServerStalled(server),
-			IsReplaced: c.health.isReplaced(server),
+			IsReplaced: c.health.isReplaced(server), IsReturnExpected: c.isReturnExpected(server),
+			IsExcludedFromUploads: c.config.IsExcludedFromUploads != nil && c.config.IsExcludedFromUploads(server),
 		}
 	})
 	return planner
@@ -214,14 +224,19 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	started := time.Now()
 	c.roundCount++
 	c.health.update(c.state, now)
+	c.health.zones.update(c.state.Servers(), c.health, now)
 	c.diskFaults.update(c.state, now)
 	c.stalls.startRound(now)
 	settings := c.state.Settings()
-	if c.settings.CompactionPaused && !settings.CompactionPaused || c.settings.RepairPaused && !settings.RepairPaused {
+	if c.lastRound.settings.CompactionPaused && !settings.CompactionPaused || c.lastRound.settings.RepairPaused && !settings.RepairPaused {
 		c.sweep.requestFastPass()
 	}
-	c.settings = settings
+	c.lastRound.settings = settings
 	planner := c.newPlanner()
+	if conditions := planner.GetConditions(); conditions != c.lastRound.conditions {
+		c.lastRound.conditions = conditions
+		c.sweep.requestFastPass()
+	}
 	c.assessCapacity(planner)
 	var racks []string
 	if c.config.ListRequestedRacks != nil {
@@ -272,14 +287,14 @@ func (c *Controller) assessCapacity(planner *scheduler.Planner) {
 func (c *Controller) enqueueEvacuations(planner *scheduler.Planner) {
 	evacuated := planner.ListEvacuatedDisks()
 	for disk, server := range evacuated {
-		if _, known := c.evacuatedDisks[disk]; !known {
+		if _, known := c.lastRound.evacuatedDisks[disk]; !known {
 			c.logger.Warn("moving the replicas off a disk", "server", c.getAddress(server), "disk", formatDisk(disk))
 			for _, volume := range c.listServerVolumes(server) {
 				c.queue.add(volume.ID)
 			}
 		}
 	}
-	c.evacuatedDisks = evacuated
+	c.lastRound.evacuatedDisks = evacuated
 }
 
 // planVolumes plans the writable volumes, those in the queue, and the next part of the sweep.

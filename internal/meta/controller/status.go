@@ -58,8 +58,8 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 
 func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerStatus {
 	described := &protocol.ServerStatus{
-		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host,
-		Reachable: c.health.isReachable(server.ID), Draining: server.Draining,
+		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host, IsIsolated: c.config.IsIsolated != nil && c.config.IsIsolated(server.ID),
+		Reachable: c.health.isReachable(server.ID), Draining: server.Draining, MaintenanceEndUnix: server.MaintenanceEndUnix,
 		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
 	}
 	for _, disk := range c.state.ListDiskConditions(server) {

@@ -21,6 +21,7 @@ const maxObservedGap = time.Second
 type healthTracker struct {
 	isReachable func(server uint32) bool
 	gracePeriod time.Duration
+	zones       zoneTracker
 
 	mutex    sync.Mutex
 	now      time.Time

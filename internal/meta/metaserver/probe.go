@@ -28,7 +28,7 @@ func (s *Server) ProbeUploads(ctx context.Context) []error {
 	for _, index := range rand.Perm(len(volumes)) {
 		volume := volumes[index]
 		replicas := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica metadata.ReplicaPlacement) bool {
-			return !s.liveness.IsReachable(replica.Server) || s.state.GetDiskHealth(replica.Server, replica.Disk) == metadata.DiskFailed
+			return !s.takesUploads(replica.Server) || s.state.GetDiskHealth(replica.Server, replica.Disk) == metadata.DiskFailed
 		})
 		if !replicaset.HasUploadQuorum(len(replicas)) {
 			continue

@@ -90,7 +90,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, time.Now)
 	s.keys = keypool.NewSet(keypool.Config{
 		ReadClock: s.clock.ReadBounds, RequestVolumes: func() { s.controller.RequestVolumes() },
-		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
+		State: s.state, Log: s.log, IsReachable: s.takesUploads,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
 	})
 	environment.Admission.ExpectFailover()
@@ -100,6 +100,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
+		IsExcludedFromUploads: s.isExcludedFromUploads, IsIsolated: s.liveness.IsIsolated,
 		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed, ListClassDemands: s.keys.ListClassDemands, ReadClock: s.clock.ReadBounds,
 	}
 	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
@@ -108,6 +109,15 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.registerMetrics()
 	s.registerProcedures()
 	return s, nil
+}
+
+// isExcludedFromUploads is the only reason for which a reachable server gets neither assigns nor new replicas.
+func (s *Server) isExcludedFromUploads(server uint32) bool {
+	return s.liveness.IsIsolated(server) || s.state.Server(server).IsInMaintenance()
+}
+
+func (s *Server) takesUploads(server uint32) bool {
+	return s.liveness.IsReachable(server) && !s.isExcludedFromUploads(server)
 }
 
 func (s *Server) registerProcedures() {

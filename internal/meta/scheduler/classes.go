@@ -120,7 +120,7 @@ func (p *Planner) planClass(demand ClassDemand, limit int) (volumes []*metadata.
 			break
 		}
 		supply.add(disks, demand.Rack)
-		volume := reserveVolumeUpTo(disks, max(disks[0].CapacityBytes/classVolumesPerDisk, uint64(demand.BytesPerSecond*classFillTime.Seconds())))
+		volume := p.reserveVolumeUpTo(disks, max(disks[0].CapacityBytes/classVolumesPerDisk, uint64(demand.BytesPerSecond*classFillTime.Seconds())))
 		volume.Class = demand.Class.Encode()
 		volumes = append(volumes, volume)
 	}

@@ -58,6 +58,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 	}
 	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume, Volumes: p.planGroups(healthyCount, spareCount)}
 	healthyCount, usableCount = healthyCount+len(command.Volumes), usableCount+len(command.Volumes)
+	hasBottleneck := p.hasBottleneck((*disk).takesUploads)
 	for len(command.Volumes) < p.getCreationLimit() {
 		disks := p.chooseDisjointCopyset()
 		for ; disks == nil && len(requiredRacks) > 0; requiredRacks = requiredRacks[1:] {
@@ -66,31 +67,45 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 		if disks != nil {
 			healthyCount++
 			usableCount++
-			command.Volumes = append(command.Volumes, reserveVolume(disks))
+			command.Volumes = append(command.Volumes, p.reserveVolume(disks))
 			continue
 		}
-		if healthyCount >= targetCount && !p.hasTooManyIdleDisks(func(d *disk) bool { return d.writableCount == 0 }) {
+		hasIdleDisks := p.hasTooManyIdleDisks(func(d *disk) bool { return d.writableCount == 0 })
+		if healthyCount >= targetCount && !hasIdleDisks {
 			break
 		}
 		disks = p.chooseCopyset(nil, Reachable)
+		if hasBottleneck {
+			disks = p.omitBottleneck(disks)
+		}
 		if len(disks) == replicaset.VoterCount {
 			if healthyCount >= targetCount && disks[0].writableCount > 0 {
 				break
 			}
 			healthyCount++
-		} else if replicaset.HasUploadQuorum(len(disks)) && usableCount < targetCount {
+		} else if replicaset.HasUploadQuorum(len(disks)) && (usableCount < targetCount || hasIdleDisks && disks[0].writableCount == 0) {
 			disks = p.completeDegradedCopyset(disks, usableCount)
 		}
 		if len(disks) < replicaset.VoterCount {
 			break
 		}
 		usableCount++
-		command.Volumes = append(command.Volumes, reserveVolume(disks))
+		command.Volumes = append(command.Volumes, p.reserveVolume(disks))
 	}
 	if len(command.Volumes) == 0 {
 		return nil
 	}
 	return command
+}
+
+// omitBottleneck removes the busiest disk of a replica set, if it has a writable volume and an unreachable disk can replace it.
+func (p *Planner) omitBottleneck(disks []*disk) []*disk {
+	const last = replicaset.VoterCount - 1
+	sorted := slices.SortedStableFunc(slices.Values(disks), func(a, b *disk) int { return a.writableCount - b.writableCount })
+	if len(sorted) > last && sorted[last].writableCount > sorted[0].writableCount && len(p.chooseCopyset(sorted[:last:last], Unreachable)) > last {
+		return sorted[:last]
+	}
+	return disks
 }
 
 // completeDegradedCopyset adds an unavailable disk to two reachable ones. usableCount volumes can take uploads already.
@@ -145,7 +160,7 @@ func (p *Planner) chooseRackCopyset(rack string) []*disk {
 	if slices.ContainsFunc(p.disks, func(d *disk) bool { return isInRack(d) && d.writableCount > 0 }) {
 		return nil
 	}
-	first := p.chooseDisk(p.disks, nil, func(d *disk) bool { return isInRack(d) && d.canTakeVolume() }, (*disk).getUtilization)
+	first := p.chooseVolumeDisk(nil, func(d *disk) bool { return isInRack(d) && d.canTakeVolume() }, (*disk).getUtilization)
 	if first == nil {
 		return nil
 	}
@@ -186,12 +201,12 @@ func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
 }
 
 // extendCopyset adds as many eligible disks as it can, up to a full replica set.
-// It prefers the fewest writable volumes, then the lowest utilization.
+// It prefers a copyset in use, the fewest writable volumes, and then the lowest utilization.
 func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*disk {
-	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
+	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() + d.jitter }
 	for len(disks) < replicaset.VoterCount {
 		mustSpread := p.mustSpread(disks, (*disk).canTakeVolume)
-		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return isEligible(d) && (!mustSpread || !p.isConfined(d, disks)) }, getLoad)
+		chosen := p.chooseVolumeDisk(disks, func(d *disk) bool { return isEligible(d) && (!mustSpread || !p.isConfined(d, disks)) }, getLoad)
 		if chosen == nil {
 			break
 		}
@@ -201,11 +216,11 @@ func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*d
 }
 
 // reserveVolume returns the largest volume that all of disks can take.
-func reserveVolume(disks []*disk) *metadata.NewVolume {
-	return reserveVolumeUpTo(disks, disks[0].sizeLimitBytes)
+func (p *Planner) reserveVolume(disks []*disk) *metadata.NewVolume {
+	return p.reserveVolumeUpTo(disks, disks[0].sizeLimitBytes)
 }
 
-func reserveVolumeUpTo(disks []*disk, maxBytes uint64) *metadata.NewVolume {
+func (p *Planner) reserveVolumeUpTo(disks []*disk, maxBytes uint64) *metadata.NewVolume {
 	volume := &metadata.NewVolume{SizeLimitBytes: maxBytes}
 	for _, d := range disks {
 		volume.SizeLimitBytes = min(volume.SizeLimitBytes, d.sizeLimitBytes, d.getAvailableBytes())
@@ -217,5 +232,6 @@ func reserveVolumeUpTo(disks []*disk, maxBytes uint64) *metadata.NewVolume {
 		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes, d.blockedUploadBytes))
 	}
 	markIfDisjoint(disks)
+	p.copysets.recordPlacement(disks[0], disks[1:])
 	return volume
 }

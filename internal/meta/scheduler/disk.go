@@ -31,7 +31,10 @@ type disk struct {
 	// hasDisjointVolume is set by markIfDisjoint.
 	hasDisjointVolume bool
 
-	arrivals, departures, compactions jobs
+	// jitter is added to the utilization when a new volume is placed.
+	jitter float64
+
+	arrivals, departures, reads, compactions jobs
 }
 
 // jobs sums up the running jobs of one kind on a disk.
@@ -59,7 +62,11 @@ func listDisks(state *metadata.State, servers []*metadata.Server) []*disk {
 	hosts := MergeHosts(state, servers)
 	disks, topology := make([]*disk, 0, len(servers)), make(replicaset.Topology, len(servers))
 	for _, server := range servers {
-		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.RackLevel: server.Rack, replicaset.HostLevel: hosts.GetHost(server.Host)})
+		zone, rack := server.Location.Zone, server.Rack
+		if zone != "" && rack != "" {
+			rack = zone + "/" + rack // Two zones may use one name.
+		}
+		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.ZoneLevel: zone, replicaset.RackLevel: rack, replicaset.HostLevel: hosts.GetHost(server.Host)})
 		for _, ordered := range server.Disks {
 			ordered.Draining = ordered.Draining || server.Draining
 			disks = append(disks, &disk{Disk: ordered, server: server, domains: domains})

@@ -51,7 +51,7 @@ func (p *Planner) planGroups(healthyCount, spareCount int) (volumes []*metadata.
 		}
 		for range length {
 			if !slices.ContainsFunc(disks, func(d *disk) bool { return !d.canTakeVolume() }) {
-				volumes = append(volumes, reserveVolume(disks))
+				volumes = append(volumes, p.reserveVolume(disks))
 			}
 		}
 	}

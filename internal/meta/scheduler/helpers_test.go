@@ -21,10 +21,11 @@ const (
 
 type fixture struct {
 	*metadatatest.Cluster
-	t      *testing.T
-	config Config
-	health map[uint32]Health
-	random *rand.Rand
+	t        *testing.T
+	config   Config
+	copysets *CopysetIndex
+	health   map[uint32]Health
+	random   *rand.Rand
 	// faultAge applies to every slow or failed disk.
 	faultAge     time.Duration
 	observations map[uint32]Observation
@@ -34,13 +35,13 @@ func newFixture(t *testing.T, serverCount int) *fixture {
 	config, err := Config{}.Resolve()
 	require.NoError(t, err)
 	f := &fixture{Cluster: metadatatest.New(t), t: t, config: config, health: make(map[uint32]Health), random: rand.New(rand.NewPCG(1, 1))}
-	f.observations = make(map[uint32]Observation)
+	f.observations, f.copysets = make(map[uint32]Observation), NewCopysetIndex(f.State)
 	f.AddServers(serverCount, diskSize)
 	return f
 }
 
 func (f *fixture) newPlanner() *Planner {
-	planner := NewPlanner(f.config, f.State, func(server uint32) Health { return f.health[server] }, func(uint64) time.Duration { return f.faultAge }, f.random)
+	planner := NewPlanner(f.config, f.State, f.copysets, func(server uint32) Health { return f.health[server] }, func(uint64) time.Duration { return f.faultAge }, f.random)
 	planner.SetObservations(func(server uint32) Observation { return f.observations[server] })
 	return planner
 }

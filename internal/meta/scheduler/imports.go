@@ -21,13 +21,13 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 		getLoad = func(*disk) float64 { return 0 }
 	}
 	for range replicaset.VoterCount {
-		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, getLoad)
+		chosen := p.chooseVolumeDisk(disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, getLoad)
 		if chosen != nil && p.isConfined(chosen, disks) && p.mustSpread(disks, func(d *disk) bool { return d.getBytesAvailableForMove() > sizeBytes }) {
 			chosen = nil
 		}
 		if chosen == nil && replicaset.HasUploadQuorum(len(disks)) {
 			// Two replicas can save files. The third catches up when it returns.
-			chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool {
+			chosen = p.chooseVolumeDisk(disks, func(d *disk) bool {
 				return d.getPlacementHealth() == Unreachable && d.getBytesAvailableForMove() > sizeBytes
 			}, getLoad)
 		}
@@ -36,7 +36,7 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 			isEligible := func(d *disk) bool {
 				return d.getPlacementHealth() == Reachable || replicaset.HasUploadQuorum(len(disks))
 			}
-			if chosen = p.chooseDisk(p.disks, disks, isEligible, getLoad); chosen != nil {
+			if chosen = p.chooseVolumeDisk(disks, isEligible, getLoad); chosen != nil {
 				disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(0, chosen.ReservedBytes+chosen.headroomBytes))
 				continue
 			}

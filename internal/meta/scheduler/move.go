@@ -72,19 +72,20 @@ func (v *volumePlanner) planMoves() {
 		// After a start, every replica is incomplete until it is compared. That must not empty a full disk.
 		cannotCatchUp := isIncomplete && v.lacksFiles(index) &&
 			(v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull() || v.hasStalled(index))
-		if !d.needsReplacement && !v.isMisplaced(replica) && !cannotCatchUp && !needsCopy {
+		if (!d.needsReplacement || v.awaitsReturn(replica)) && !cannotCatchUp && !needsCopy && !d.server.IsShadowed(v.Volume, replica.ID) {
 			if isIncomplete {
 				// A disk that fills up changes no state of the volume.
 				v.revisitAfter(retryDelay)
 			}
 			continue
 		}
-		if v.startMove(replica, v.disks, func(target *disk) bool { return !v.unidentifiedServers[target.server.ID] }) {
+		if v.startRepair(replica) {
 			return
 		}
 		// The volumes with the fewest copies ask most often, and so get the next free disk.
 		v.revisitAfter(retryDelay >> (replicaset.VoterCount - min(v.CountAvailableReplicas(v.Volume), replicaset.VoterCount)))
 	}
+	v.planBackgroundMove()
 }
 
 // isComparisonPending reports whether the source of a move may still report that it has no uncommitted
@@ -193,7 +194,7 @@ func (v *volumePlanner) getMoveSize() uint64 {
 // candidates. isAcceptable, unless nil, restricts them further.
 func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
 	sizeBytes, sourceDisk := v.getMoveSize(), v.getDisk(source)
-	if !v.unlimited && sourceDisk.isAvailable() && !sourceDisk.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk) {
+	if !v.unlimited && !v.admitsReads(sourceDisk, sizeBytes) {
 		return false
 	}
 	peers := v.listPeerDisks(source)
@@ -208,17 +209,35 @@ func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates [
 			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
 			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
 	}
-	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getMoveLoad)
+	known := v.copysets.listCompletions(peers)
+	getPenalty := penalizeUnless(func(d *disk) bool { return known.countVolumes(d) > 0 || v.copysets.isBelowBudget(d) })
+	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getMoveLoad, getPenalty)
 	if target == nil {
 		return false
 	}
 	v.moveCount++
 	sourceDisk.departures.add(source.ReservedBytes)
+	if summary := v.getMoveSummary(); target.arrivals.count == 0 {
+		summary.receivingDiskCount++
+	}
+	v.addReads(v.Volume, sizeBytes)
+	v.copysets.recordPlacement(target, peers)
 	target.arrivals.add(sizeBytes)
 	target.pendingCopyBytes += sizeBytes
 	placement := target.reserve(sizeBytes, target.pendingUploadBytes)
 	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement})
 	return true
+}
+
+// admitsReads reports whether source, or another replica if source is unavailable, can supply one more copy.
+func (v *volumePlanner) admitsReads(source *disk, sizeBytes uint64) bool {
+	if source.isAvailable() {
+		return source.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk)
+	}
+	return slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool {
+		d := v.getDisk(replica)
+		return d.isAvailable() && d.reads.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk)
+	})
 }
 
 // stalledLoad exceeds every utilization.

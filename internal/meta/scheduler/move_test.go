@@ -255,6 +255,7 @@ func TestRebalanceEvensOutUtilization(t *testing.T) {
 	dryRun := f.newPlanner()
 	dryRun.IgnoreJobLimits()
 	predicted, _ := dryRun.PlanRebalance()
+	f.Apply(&metadata.ConfigureCluster{Rebalancing: new(true)})
 
 	moveCount := 0
 	for {
@@ -307,7 +308,7 @@ func testRebalanceWhileMovesEnd(t *testing.T, endedCounts ...int) {
 		}
 		return Reachable
 	}
-	planner = NewPlanner(f.config, f.State, getHealth, func(uint64) time.Duration { return 0 }, f.random)
+	planner = NewPlanner(f.config, f.State, f.copysets, getHealth, func(uint64) time.Duration { return 0 }, f.random)
 	planner.IgnoreJobLimits()
 	require.Empty(t, endedCounts)
 	moves, balanced := planner.PlanRebalance()

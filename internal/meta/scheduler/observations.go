@@ -15,12 +15,21 @@ type Observation struct {
 	IsStalled bool
 	// IsReplaced is set if the server is unreachable, and a reachable one has registered its address since.
 	IsReplaced bool
+	// IsReturnExpected keeps the replicas of a Dead server from being replaced, except in volumes without a spare copy.
+	IsReturnExpected bool
+	// IsExcludedFromUploads keeps new volumes and moves away from a Reachable server.
+	IsExcludedFromUploads bool
 }
 
 // SetObservations must precede the planning.
 func (p *Planner) SetObservations(getObservation func(server uint32) Observation) {
+	observations := make(map[uint32]Observation)
 	for _, d := range p.disks {
-		d.Observation = getObservation(d.server.ID)
+		if _, found := observations[d.server.ID]; !found {
+			observations[d.server.ID] = getObservation(d.server.ID)
+		}
+		d.Observation = observations[d.server.ID]
+		d.isAvoided = d.isAvoided || d.IsExcludedFromUploads && d.health == Reachable
 	}
 }
 

@@ -24,25 +24,6 @@ func GetFailureDomain(state *metadata.State, servers []*metadata.Server) string 
 	return level.String()
 }
 
-// findWidestLevel returns the widest level at which the included disks have domainCount domains.
-func findWidestLevel(disks []*disk, domainCount int, isIncluded func(*disk) bool) replicaset.Level {
-	return replicaset.FindWidestLevel(func(yield func(replicaset.Domains) bool) {
-		for _, d := range disks {
-			if isIncluded(d) && !yield(d.domains) {
-				return
-			}
-		}
-	}, domainCount)
-}
-
-// chooseLevels counts unreachable servers, so a short outage never weakens
-// placement. It excludes dead ones: three copies in two racks are safer than two.
-func (p *Planner) chooseLevels() {
-	p.fullLevel = findWidestLevel(p.disks, replicaset.VoterCount, (*disk).isInService)
-	isWorking := func(d *disk) bool { return !d.isEvacuated() }
-	p.level, p.spreadLevel = findWidestLevel(p.disks, replicaset.VoterCount, isWorking), findWidestLevel(p.disks, 2, isWorking)
-}
-
 // isConfined reports whether d would complete a replica set that lies in one domain, although another works.
 func (p *Planner) isConfined(d *disk, peers []*disk) bool {
 	return len(peers) >= replicaset.VoterCount-1 &&
@@ -80,19 +61,30 @@ func countSingleDomainLevels(d *disk, peers []*disk) (levelCount int) {
 	return levelCount
 }
 
+// chooseVolumeDisk is chooseDisk for a new volume.
+func (p *Planner) chooseVolumeDisk(peers []*disk, isEligible func(*disk) bool, getLoad func(*disk) float64) *disk {
+	return p.chooseDisk(p.disks, peers, isEligible, getLoad, p.newCreationPenalty(peers, isEligible))
+}
+
 // chooseDisk returns the eligible candidate with the lowest load among those
-// that separate a new replica best from those on peers, or nil.
-func (p *Planner) chooseDisk(candidates, peers []*disk, isEligible func(*disk) bool, getLoad func(*disk) float64) *disk {
+// that separate a new replica best from those on peers, or nil. getPenalty adds to the load, and is evaluated only if it can matter.
+func (p *Planner) chooseDisk(candidates, peers []*disk, isEligible func(*disk) bool, getLoad, getPenalty func(*disk) float64) *disk {
 	var best *disk
 	var bestLevelCount int
 	var bestLoad float64
 	for _, d := range candidates {
-		if !d.isInService() || d.sharesDomain(peers, p.level) || !isEligible(d) {
+		load := getLoad(d)
+		if best != nil && bestLevelCount == 0 && load >= bestLoad || !d.isInService() || d.sharesDomain(peers, p.level) || !isEligible(d) {
 			continue
 		}
-		levelCount, load := countSingleDomainLevels(d, peers), getLoad(d)
-		if best == nil || levelCount < bestLevelCount || levelCount == bestLevelCount && load < bestLoad {
-			best, bestLevelCount, bestLoad = d, levelCount, load
+		levelCount := countSingleDomainLevels(d, peers)
+		isBetter := func() bool {
+			return best == nil || levelCount < bestLevelCount || levelCount == bestLevelCount && load < bestLoad
+		}
+		if isBetter() {
+			if load += getPenalty(d); isBetter() {
+				best, bestLevelCount, bestLoad = d, levelCount, load
+			}
 		}
 	}
 	return best

@@ -36,6 +36,9 @@ const (
 	// A move reads from all replicas, so its source can sustain more moves than its target.
 	largeDeparturesPerDisk = 8
 
+	// maxUtilizationJitter keeps three disks that tie on utilization from sharing all their volumes, which would leave a repair two sources.
+	maxUtilizationJitter = 0.02
+
 	// maxReadAttemptCount keeps a stream of removals from stopping the planning.
 	maxReadAttemptCount = 4
 )
@@ -50,10 +53,10 @@ type Planner struct {
 	settings  metadata.Settings
 	disks     []*disk // shuffled, which breaks ties
 	disksByID map[uint64]*disk
-	// level separates replicas now. It is narrower than fullLevel while too many domains are dead.
-	level, fullLevel replicaset.Level
-	// spreadLevel is the widest level with two working domains. A volume uses both.
-	spreadLevel replicaset.Level
+	levels
+	copysets *copysetView
+	// moveSummary is the cache of getMoveSummary.
+	moveSummary *moveSummary
 	// unidentifiedServers are no targets of repair, since their failure domains may not exist.
 	unidentifiedServers map[uint32]bool
 	// The two counters are read before the rest, so that placements planned from
@@ -78,7 +81,8 @@ type Planner struct {
 // NewPlanner returns a planner for the current state. config must be resolved.
 // getFaultAge returns for how long this node has seen a disk slow or failed.
 func NewPlanner(
-	config Config, state *metadata.State, getHealth func(server uint32) Health, getFaultAge func(disk uint64) time.Duration, random *rand.Rand,
+	config Config, state *metadata.State, copysets *CopysetIndex,
+	getHealth func(server uint32) Health, getFaultAge func(disk uint64) time.Duration, random *rand.Rand,
 ) *Planner {
 	// A replica that is removed between the reads of the disks and of the jobs would count as one that stays.
 	for attemptCount := 1; ; attemptCount++ {
@@ -86,6 +90,7 @@ func NewPlanner(
 		p := readState(config, state, getHealth, getFaultAge, random)
 		p.isUsageInconsistent = state.RetirementVersion() != retirementVersion
 		if !p.isUsageInconsistent || attemptCount == maxReadAttemptCount {
+			p.copysets = newCopysetView(copysets, p.disks)
 			return p
 		}
 	}
@@ -101,7 +106,9 @@ func readState(
 	p.addDisks(getHealth)
 	p.assessDiskFaults(getFaultAge)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
-	p.chooseLevels()
+	for _, d := range p.disks {
+		d.jitter = random.Float64() * maxUtilizationJitter
+	}
 	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
 		if status, found := state.GetVolumeStatus(volume.ID); found {
@@ -115,6 +122,7 @@ func readState(
 			p.addWritableVolume(status)
 		}
 	}
+	p.chooseLevels()
 	p.grouping = p.chooseGrouping()
 	return p
 }
@@ -188,7 +196,17 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 		// A move that has copied everything only waits for the seal, or for the volume's confirmation.
 		if status.State == metadata.Sealed && p.state.IsVolumeConfirmed(status) || p.state.CountUnheldFiles(status.ID, replica.ID) > 0 {
 			d.arrivals.add(replica.ReservedBytes)
+			p.addReads(status.Volume, replica.ReservedBytes)
 			d.pendingCopyBytes += subtractOrZero(replica.ReservedBytes, sizeBytes)
+		}
+	}
+}
+
+// addReads charges a copy of volume to the disks that may supply it.
+func (p *Planner) addReads(volume *metadata.Volume, sizeBytes uint64) {
+	for _, replica := range volume.Replicas {
+		if replica.IsVoter() {
+			p.getDisk(replica).reads.add(sizeBytes)
 		}
 	}
 }
@@ -216,7 +234,7 @@ func (p *Planner) AssumeDraining(server uint32, disk uint64) {
 func (p *Planner) ListEvacuatedDisks() map[uint64]uint32 {
 	evacuated := make(map[uint64]uint32)
 	for _, d := range p.disks {
-		if d.needsReplacement {
+		if d.needsReplacement && !d.isRepairDeferred() {
 			evacuated[d.ID] = d.server.ID
 		}
 	}

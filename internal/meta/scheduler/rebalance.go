@@ -72,10 +72,8 @@ func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (start
 	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.ReplicaSet().IsMoving(v.Replicas[index]) {
 		return false
 	}
-	sourceUtilization := float64(subtractOrZero(source.getSettledBytes(), sizeBytes)) / float64(source.CapacityBytes)
-	return v.startMove(v.Replicas[index], targets, func(d *disk) bool {
-		return float64(d.getSettledBytes()+sizeBytes)/float64(d.CapacityBytes) <= sourceUtilization
-	})
+	keepsBound := v.newCopysetFilter(v.Replicas[index], 1)
+	return v.startMove(v.Replicas[index], targets, func(d *disk) bool { return getGapAfterMove(source, d, sizeBytes) >= 0 && keepsBound(d) })
 }
 
 // predictMove returns status as it will be after move is applied.

@@ -40,7 +40,7 @@ type Config struct {
 
 // ProcessConfig has the flags of every server process.
 type ProcessConfig struct {
-	Zone string `placeholder:"NAME" help:"Zone of this node, which the status shows. Placement ignores it."`
+	Zone string `placeholder:"NAME" help:"Zone of this node, the failure domain above the rack. With three zones, each has one replica of a volume."`
 
 	CORSOrigins []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A heartbeat shows nothing about the paths that uploads take. So a server pings the other servers of its
-// writable volumes, and reports those that do not answer.
+// writable volumes, and reports those that do not answer (journal/zones.md).
 const (
 	peerCheckInterval = 500 * time.Millisecond
 	// maxSilentCheckCount counts checks instead of time, so a pause of this process accuses no peer.

@@ -21,7 +21,7 @@ const (
 	rankOvercommitted
 	// The volume has reached its size limit, and is about to be drained.
 	rankFull
-	// One replica is unreachable, out of space or on a slow disk.
+	// One replica is unreachable, out of space or on a slow disk; see also promoteDegradedCandidates.
 	rankDegraded
 	// Fewer than two replicas are known to be reachable. That is also how all
 	// volumes look after a restart or a partition, so their keys are a last resort.
@@ -38,6 +38,8 @@ type candidate struct {
 	// rank applies to the keys below keyLimit, which are expected to fill the volume.
 	rank     rank
 	keyLimit uint32
+	// spaceRank is what rank would be if all replicas were available.
+	spaceRank rank
 	// abandonedCount is the number of granted keys that are not expected to bring a file.
 	abandonedCount uint32
 	// available has a bit for each replica that is reachable, on a healthy disk with space.
@@ -71,6 +73,7 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 			usable = append(usable, candidate)
 		}
 	}
+	promoteDegradedCandidates(usable)
 	p.demoteExhaustedCandidates(usable)
 	slices.SortStableFunc(usable, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	return usable, commitCount
@@ -118,13 +121,16 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 			c.available |= 1 << index
 		}
 	}
+	if freeBytes == 0 {
+		c.spaceRank = rankFull
+	}
 	switch {
 	case !replicaset.HasUploadQuorum(availableCount):
 		c.rank = rankUnreachable
 	case availableCount < replicaset.VoterCount:
 		c.rank = rankDegraded
-	case freeBytes == 0:
-		c.rank = rankFull
+	default:
+		c.rank = c.spaceRank
 	}
 	// Granted keys without a commit are expected to bring a file, but no more of
 	// them than all pools hold. The rest were abandoned.

@@ -68,14 +68,19 @@ func (s *spreader) chooseActive(desiredCount int) (activeCount int) {
 
 // choose adds best-ranked candidates, up to count in all, within the limits of volumes per disk and host.
 func (s *spreader) choose(count, diskLimit, hostLimit int) {
-	isLoaded := func(replica metadata.ReplicaPlacement) bool {
-		return s.diskLoads[replica.Disk] >= diskLimit || s.hostLoads[s.state.Server(replica.Server).Host] >= hostLimit
+	isLoaded := func(c *candidate) bool {
+		for replica := range c.listLoadedReplicas {
+			if s.diskLoads[replica.Disk] >= diskLimit || s.hostLoads[s.state.Server(replica.Server).Host] >= hostLimit {
+				return true
+			}
+		}
+		return false
 	}
 	s.remaining = slices.DeleteFunc(s.remaining, func(c *candidate) bool {
-		if len(s.chosen) >= count || slices.ContainsFunc(c.Replicas, isLoaded) {
+		if len(s.chosen) >= count || isLoaded(c) {
 			return false
 		}
-		for _, replica := range c.Replicas {
+		for replica := range c.listLoadedReplicas {
 			s.diskLoads[replica.Disk]++
 			s.hostLoads[s.state.Server(replica.Server).Host]++
 		}
