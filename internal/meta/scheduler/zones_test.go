@@ -79,9 +79,9 @@ func TestLabellingMovesReplicasAtABoundedRate(t *testing.T) {
 	s := newSite(t, 60, 12, 2, 3*diskSize)
 	setZones := func(getZone func(server uint32) string) {
 		for _, server := range s.Servers() {
-			labelled := *server
-			labelled.Location = &protocol.Location{Address: server.Location.Address, Zone: getZone(server.ID)}
-			s.reportReplicas(s.registerServer(&labelled, 0))
+			labeled := *server
+			labeled.Location = &protocol.Location{Address: server.Location.Address, Zone: getZone(server.ID)}
+			s.reportReplicas(s.registerServer(&labeled, 0))
 		}
 	}
 	setZones(func(uint32) string { return "" })
@@ -148,9 +148,9 @@ func TestCopysetsOfARepairAreEmptiedAgain(t *testing.T) {
 func TestRepairOfARackLeavesSpaceForUploads(t *testing.T) {
 	s := newSite(t, 12, 12, 1, 3*diskSize)
 	for _, server := range s.Servers() {
-		labelled := *server
-		labelled.Location, labelled.Rack = &protocol.Location{Address: server.Location.Address}, fmt.Sprint(server.ID%4)
-		s.registerServer(&labelled, 0)
+		labeled := *server
+		labeled.Location, labeled.Rack = &protocol.Location{Address: server.Location.Address}, fmt.Sprint(server.ID%4)
+		s.registerServer(&labeled, 0)
 	}
 	s.fillVolumes(4 * 72)
 	s.health[4], s.health[8], s.health[12] = Dead, Dead, Dead
