@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -201,7 +202,7 @@ func (c *securedCluster) testUploads(t *testing.T) {
 
 // testProcedures calls every procedure number, so that a new procedure is covered without being listed here.
 func (c *securedCluster) testProcedures(t *testing.T) {
-	const lastNumber = 255
+	const lastNumber = 2047
 	countAdmitted := func(address, token string) (count int) {
 		pool := rpc.NewPool(rpc.Dialer{TLS: c.tls, Token: token})
 		defer pool.Close()
@@ -216,16 +217,16 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 		return count
 	}
 	expired := c.authority.IssueToken(auth.ScopeAdmin, time.Now().Add(-time.Minute))
-	require.Equal(t, 3, countAdmitted(c.metadata[2], expired), "as without a token")
-	require.Equal(t, 3, countAdmitted(c.metadata[2], ""), "Lookup, Members and VerifyToken")
-	require.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
-	require.Equal(t, 5, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
-	require.Equal(t, 6, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken")
-	require.Equal(t, 29, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
-	require.Equal(t, 3, countAdmitted(c.volumes[2], expired), "as without a token")
-	require.Equal(t, 3, countAdmitted(c.volumes[2], ""), "Get, and Put and AnnounceUpload, which check an upload token")
-	require.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
-	require.Equal(t, 8, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
+	assert.Equal(t, 3, countAdmitted(c.metadata[2], expired), "as without a token")
+	assert.Equal(t, 3, countAdmitted(c.metadata[2], ""), "Lookup, Members and VerifyToken")
+	assert.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
+	assert.Equal(t, 5, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
+	assert.Equal(t, 8, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken, IssueReadToken and IndexListNodes")
+	assert.Equal(t, 36, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
+	assert.Equal(t, 3, countAdmitted(c.volumes[2], expired), "as without a token")
+	assert.Equal(t, 3, countAdmitted(c.volumes[2], ""), "Get, and Put and AnnounceUpload, which check an upload token")
+	assert.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
+	assert.Equal(t, 8, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {
