@@ -35,6 +35,9 @@ func (r *request) listBuckets() error {
 }
 
 func (r *request) createBucket() error {
+	if r.session.IsAnonymous() { // The session would report that the bucket does not exist.
+		return s3error.AccessDenied.Errorf("the request is not signed, and creating a bucket needs an access key")
+	}
 	region, err := readDocument(r, s3xml.DecodeLocationConstraint)
 	if err != nil {
 		return err

@@ -21,12 +21,14 @@ func parseWriteCondition(header http.Header) (*schema.Condition, error) {
 	switch {
 	case strings.Contains(ifMatch, ",") || strings.Contains(ifNoneMatch, ",") || header["If-Unmodified-Since"] != nil:
 		return nil, s3error.NotImplemented.Errorf("a write supports only If-Match and If-None-Match, each with one ETag or *")
-	case ifMatch == "" && header["If-Match"] != nil:
-		ifMatch = `""` // An empty list matches no ETag, whereas an empty Condition.IfMatch is no condition.
-	case ifMatch == "" && ifNoneMatch == "":
+	case header["If-None-Match"] != nil && strings.TrimPrefix(ifNoneMatch, "W/") == "":
+		return nil, s3error.InvalidArgument.Errorf("If-None-Match is %q, expected an ETag or *", ifNoneMatch)
+	case header["If-Match"] != nil:
+		ifMatch = s3xml.ParseIfMatch(ifMatch)
+	case ifNoneMatch == "":
 		return nil, nil
 	}
-	return &schema.Condition{IfMatch: s3xml.UnquoteETag(ifMatch), IfNoneMatch: s3xml.UnquoteETag(strings.TrimPrefix(ifNoneMatch, "W/"))}, nil
+	return &schema.Condition{IfMatch: ifMatch, IfNoneMatch: s3xml.UnquoteETag(strings.TrimPrefix(ifNoneMatch, "W/"))}, nil
 }
 
 func (r *request) parseDeleteCondition() (*schema.Condition, error) {
@@ -35,10 +37,10 @@ func (r *request) parseDeleteCondition() (*schema.Condition, error) {
 		return nil, err
 	}
 	condition = cmp.Or(condition, &schema.Condition{})
-	if text := r.Header.Get("X-Amz-If-Match-Last-Modified-Time"); text != "" {
-		modifyTime, err := http.ParseTime(text)
+	if values := r.Header["X-Amz-If-Match-Last-Modified-Time"]; values != nil {
+		modifyTime, err := http.ParseTime(values[0])
 		if err != nil {
-			return nil, s3error.InvalidArgument.Errorf("x-amz-if-match-last-modified-time is %q, expected an HTTP date", text)
+			return nil, s3error.InvalidArgument.Errorf("x-amz-if-match-last-modified-time is %q, expected an HTTP date", values[0])
 		}
 		condition.ModifyTimeSeconds = new(modifyTime.Unix())
 	}

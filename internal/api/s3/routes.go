@@ -149,8 +149,9 @@ func checkHeaderSupport(header http.Header) error {
 		if strings.HasSuffix(name, "-Expected-Bucket-Owner") && !strings.HasPrefix(name, userMetadataPrefix) && values[0] != s3xml.OwnerID {
 			return s3error.AccessDenied.Errorf("%s is %q, but the owner of every bucket is %q", strings.ToLower(name), values[0], s3xml.OwnerID)
 		}
+		isSet := values[0] != "" || strings.HasPrefix(name, "X-Amz-If-") // An empty condition is still a condition.
 		for _, unsupported := range unsupportedHeaders {
-			if strings.HasPrefix(name, unsupported.prefix) && values[0] != "" && !strings.EqualFold(values[0], unsupported.neutralValue) {
+			if strings.HasPrefix(name, unsupported.prefix) && isSet && (values[0] == "" || !strings.EqualFold(values[0], unsupported.neutralValue)) {
 				return s3error.NotImplemented.Errorf("%s requests %s, which is not implemented", strings.ToLower(name), unsupported.feature)
 			}
 		}

@@ -34,6 +34,10 @@ func CheckVersionID(id string) error {
 // UnquoteETag returns the form that a schema.Condition has. That is empty only if etag is.
 func UnquoteETag(etag string) string { return cmp.Or(strings.Trim(etag, `"`), etag) }
 
+// ParseIfMatch returns Condition.IfMatch for a header or an element that is present. An empty etag matches
+// no object, whereas an empty Condition.IfMatch is no condition.
+func ParseIfMatch(etag string) string { return cmp.Or(UnquoteETag(etag), `""`) }
+
 // DecodeLocationConstraint decodes a CreateBucketConfiguration, or an empty body.
 func DecodeLocationConstraint(source io.Reader) (string, error) {
 	buffered := bufio.NewReader(source)
@@ -72,7 +76,10 @@ func DecodeDelete(source io.Reader) (DeleteRequest, error) {
 }
 
 func readCondition(e *element) *schema.Condition {
-	condition := &schema.Condition{IfMatch: UnquoteETag(e.getChild("ETag").getToken())}
+	condition := &schema.Condition{}
+	if etag := e.getChild("ETag"); etag != nil {
+		condition.IfMatch = ParseIfMatch(etag.getToken())
+	}
 	if size := e.getChild("Size"); size != nil {
 		condition.Size = new(size.getNumber(63))
 	}
