@@ -10,8 +10,8 @@ import (
 )
 
 var settingsByPhase = map[Phase]*protocol.ImportSettings{
-	Reserved: {}, Forwarding: {OldMasters: []string{"old"}}, Finished: {IsFinished: true}, SuspendedReserved: {IsSuspended: true},
-	SuspendedForwarding: {OldMasters: []string{"old"}, IsSuspended: true}, SuspendedFinished: {IsFinished: true, IsSuspended: true},
+	Reserved: {EndReserved: 9}, Forwarding: {EndReserved: 9, OldMasters: []string{"old"}}, Finished: {EndReserved: 9, IsFinished: true}, SuspendedReserved: {EndReserved: 9, IsSuspended: true},
+	SuspendedForwarding: {EndReserved: 9, OldMasters: []string{"old"}, IsSuspended: true}, SuspendedFinished: {EndReserved: 9, IsFinished: true, IsSuspended: true},
 }
 
 func TestEveryTransition(t *testing.T) {

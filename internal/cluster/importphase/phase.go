@@ -56,7 +56,7 @@ var (
 func GetPhase(settings *protocol.ImportSettings) Phase {
 	phase := Reserved
 	switch {
-	case settings == nil:
+	case settings.GetEndReserved() == 0: // A restore can leave settings without ids.
 		return Unreserved
 	case settings.IsFinished:
 		phase = Finished
@@ -143,11 +143,11 @@ func (p Phase) CheckImporter() error {
 	return nil
 }
 
-// SuspendSettings returns a copy of settings after Suspend, or nil for nil.
+// SuspendSettings returns a copy of settings after Suspend, or settings itself if it reserves no id.
 // It keeps the revision: no catalog needs the change, since every rebuild suspends the import.
 func SuspendSettings(settings *protocol.ImportSettings) *protocol.ImportSettings {
-	if settings == nil {
-		return nil
+	if GetPhase(settings) == Unreserved {
+		return settings
 	}
 	suspended := proto.CloneOf(settings)
 	suspended.IsSuspended = true
@@ -157,7 +157,7 @@ func SuspendSettings(settings *protocol.ImportSettings) *protocol.ImportSettings
 // SuspendCutovers is SuspendSettings, but includes the volumes that are cut over.
 func SuspendCutovers(settings *protocol.ImportSettings) *protocol.ImportSettings {
 	suspended := SuspendSettings(settings)
-	if suspended != nil {
+	if suspended.GetIsSuspended() {
 		suspended.SuspendsCutovers = true
 	}
 	return suspended

@@ -27,8 +27,8 @@ func (a Answer) Refusal(volume uint32) error {
 		cause = fmt.Sprintf("fewer than %d replicas have confirmed volume %d since the metadata nodes restarted; "+
 			"start its servers, and run smalti admin recover again if the last rebuild lacked them", replicaset.Quorum, volume)
 	case RefuseIncomplete:
-		cause = fmt.Sprintf("the metadata was rebuilt without a disk of volume %d, which may have this file; "+
-			"run smalti admin recover again with that disk", volume)
+		cause = fmt.Sprintf("smalti restore is still filling volume %d, or the metadata was rebuilt without a disk that may have this file; "+
+			"finish the restore, or run smalti admin recover again with that disk", volume)
 	case RefuseDisputed:
 		return rpc.Errorf(rpc.Unavailable, "one history of the metadata saved this file, and a diverged one deleted its id; "+
 			"delete it with smalti rm, or serve it with smalti admin recover --declare-loss, and then %s %d", WaiverCommand, volume)

@@ -176,7 +176,7 @@ func listImports(ctx context.Context, s *session) (*protocol.ListImportsResponse
 
 func printImportSettings(settings *protocol.ImportSettings) error {
 	reserved, forwarding := "No volume ids", "Requests are not forwarded"
-	if settings != nil {
+	if settings.GetEndReserved() != 0 {
 		reserved = fmt.Sprintf("The volume ids from %d to %d", settings.FirstReserved, settings.EndReserved-1)
 	}
 	if len(settings.GetOldMasters()) > 0 {

@@ -142,6 +142,7 @@ const (
 	configureImportsField    = 11
 	changeImportField        = 12
 	configureCollectionField = 50
+	changeRestoreField       = 91
 )
 
 // AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set, an import or a collection,
@@ -161,6 +162,8 @@ func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 		}
 	case configureImportsField:
 		keys = append(keys, ImportSettingsConflictKey)
+	case changeRestoreField:
+		keys = append(keys, ImportSettingsConflictKey, VolumeConflictKey(s.decode(encoded).GetChangeRestore().GetRequest().GetVolume().GetId()))
 	case configureCollectionField:
 		keys = append(keys, CollectionsConflictKey)
 	case changeImportField:

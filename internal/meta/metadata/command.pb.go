@@ -225,7 +225,7 @@ func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeclareLoss_Step.Descriptor instead.
 func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
@@ -250,6 +250,8 @@ type Command struct {
 	//	*Command_ChangeImport
 	//	*Command_DeclareLoss
 	//	*Command_ConfigureCollection
+	//	*Command_RecordBackup
+	//	*Command_ChangeRestore
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -436,6 +438,24 @@ func (x *Command) GetConfigureCollection() *ConfigureCollection {
 	return nil
 }
 
+func (x *Command) GetRecordBackup() *RecordBackup {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangeRestore() *ChangeRestore {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeRestore); ok {
+			return x.ChangeRestore
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -506,6 +526,14 @@ type Command_ConfigureCollection struct {
 	ConfigureCollection *ConfigureCollection `protobuf:"bytes,50,opt,name=configure_collection,json=configureCollection,proto3,oneof"`
 }
 
+type Command_RecordBackup struct {
+	RecordBackup *RecordBackup `protobuf:"bytes,90,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
+type Command_ChangeRestore struct {
+	ChangeRestore *ChangeRestore `protobuf:"bytes,91,opt,name=change_restore,json=changeRestore,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -537,6 +565,10 @@ func (*Command_ChangeImport) isCommand_Kind() {}
 func (*Command_DeclareLoss) isCommand_Kind() {}
 
 func (*Command_ConfigureCollection) isCommand_Kind() {}
+
+func (*Command_RecordBackup) isCommand_Kind() {}
+
+func (*Command_ChangeRestore) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -1775,6 +1807,105 @@ func (x *ChangeImport) GetNewPart() *NewVolume {
 	return nil
 }
 
+// RecordBackup needs cluster version 4. Its result is nil or an error.
+type RecordBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *protocol.BackupRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackup) Reset() {
+	*x = RecordBackup{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackup) ProtoMessage() {}
+
+func (x *RecordBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
+func (*RecordBackup) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordBackup) GetRecord() *protocol.BackupRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// ChangeRestore is one step of a restore from a backup, from cluster version 4 on. Its result is nil or an error.
+type ChangeRestore struct {
+	state   protoimpl.MessageState         `protogen:"open.v1"`
+	Request *protocol.ChangeRestoreRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// With CREATE_VOLUME.
+	NewVolume     *NewVolume `protobuf:"bytes,2,opt,name=new_volume,json=newVolume,proto3" json:"new_volume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRestore) Reset() {
+	*x = ChangeRestore{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRestore) ProtoMessage() {}
+
+func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRestore.ProtoReflect.Descriptor instead.
+func (*ChangeRestore) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ChangeRestore) GetRequest() *protocol.ChangeRestoreRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ChangeRestore) GetNewVolume() *NewVolume {
+	if x != nil {
+		return x.NewVolume
+	}
+	return nil
+}
+
 // RecordRestart follows a restart of a majority of the nodes. It drains the volumes, and sets
 // their keeps_uncommitted.
 type RecordRestart struct {
@@ -1789,7 +1920,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1932,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1945,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -1852,7 +1983,7 @@ type DeclareLoss struct {
 
 func (x *DeclareLoss) Reset() {
 	*x = DeclareLoss{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1995,7 @@ func (x *DeclareLoss) String() string {
 func (*DeclareLoss) ProtoMessage() {}
 
 func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2008,7 @@ func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
 func (*DeclareLoss) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeclareLoss) GetStep() DeclareLoss_Step {
@@ -1912,7 +2043,8 @@ var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xa7\t\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xb6\n" +
+	"\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1933,7 +2065,9 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
 	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImport\x12A\n" +
 	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12Y\n" +
-	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollectionB\x06\n" +
+	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollection\x12D\n" +
+	"\rrecord_backup\x18Z \x01(\v2\x1d.smalti.metadata.RecordBackupH\x00R\frecordBackup\x12G\n" +
+	"\x0echange_restore\x18[ \x01(\v2\x1e.smalti.metadata.ChangeRestoreH\x00R\rchangeRestoreB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -2048,7 +2182,13 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x85\x01\n" +
 	"\fChangeImport\x12>\n" +
 	"\arequest\x18\x01 \x01(\v2$.smalti.protocol.ChangeImportRequestR\arequest\x125\n" +
-	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\"\x8d\x01\n" +
+	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\"E\n" +
+	"\fRecordBackup\x125\n" +
+	"\x06record\x18\x01 \x01(\v2\x1d.smalti.protocol.BackupRecordR\x06record\"\x8b\x01\n" +
+	"\rChangeRestore\x12?\n" +
+	"\arequest\x18\x01 \x01(\v2%.smalti.protocol.ChangeRestoreRequestR\arequest\x129\n" +
+	"\n" +
+	"new_volume\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\tnewVolume\"\x8d\x01\n" +
 	"\rRecordRestart\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x120\n" +
 	"\x14skipped_volume_count\x18\x02 \x01(\rR\x12skippedVolumeCount\x120\n" +
@@ -2077,7 +2217,7 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
@@ -2102,16 +2242,20 @@ var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(*ConfigureImports)(nil),                    // 20: smalti.metadata.ConfigureImports
 	(*ConfigureCollection)(nil),                 // 21: smalti.metadata.ConfigureCollection
 	(*ChangeImport)(nil),                        // 22: smalti.metadata.ChangeImport
-	(*RecordRestart)(nil),                       // 23: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                         // 24: smalti.metadata.DeclareLoss
-	(*protocol.HeldKeys)(nil),                   // 25: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 26: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 27: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 28: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 29: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 30: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 31: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 32: smalti.protocol.ChangeImportRequest
+	(*RecordBackup)(nil),                        // 23: smalti.metadata.RecordBackup
+	(*ChangeRestore)(nil),                       // 24: smalti.metadata.ChangeRestore
+	(*RecordRestart)(nil),                       // 25: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 26: smalti.metadata.DeclareLoss
+	(*protocol.HeldKeys)(nil),                   // 27: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 28: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 29: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 30: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 31: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 32: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 33: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 34: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 35: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 36: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	4,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -2125,34 +2269,39 @@ var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	16, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
 	18, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
 	19, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	23, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	25, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
 	20, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
 	22, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	24, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	26, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
 	21, // 15: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
-	25, // 16: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	7,  // 17: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	26, // 18: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	27, // 19: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 20: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	12, // 21: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	13, // 22: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	28, // 23: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	15, // 24: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	17, // 25: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 26: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	13, // 27: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	29, // 28: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	30, // 29: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	31, // 30: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	32, // 31: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	12, // 32: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	2,  // 33: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 16: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
+	24, // 17: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
+	27, // 18: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	7,  // 19: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	28, // 20: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	29, // 21: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 22: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	12, // 23: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	13, // 24: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	30, // 25: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	15, // 26: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	17, // 27: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 28: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	13, // 29: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	31, // 30: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	32, // 31: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	33, // 32: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	34, // 33: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	12, // 34: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	35, // 35: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	36, // 36: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	12, // 37: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 38: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -2177,6 +2326,8 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ChangeImport)(nil),
 		(*Command_DeclareLoss)(nil),
 		(*Command_ConfigureCollection)(nil),
+		(*Command_RecordBackup)(nil),
+		(*Command_ChangeRestore)(nil),
 	}
 	file_internal_meta_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_meta_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -2186,7 +2337,7 @@ func file_internal_meta_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

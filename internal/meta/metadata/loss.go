@@ -54,7 +54,7 @@ func (s *State) DescribeLoss(position *history.Position) {
 	loss := c.loss.Load()
 	position.LossEpoch, position.MinLossEpoch, position.LossRecoveryCount = loss.GetEpoch(), loss.GetMinEpoch(), c.absentParts.Load().GetLossRecoveryCount()
 	// A declaration by release 0.3.0 marks all ranges, and the first is from the rebuild.
-	if unknown := c.listUnknownVolumes(); c.importSettings.Load() != nil && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+	if unknown := c.listUnknownVolumes(); c.importSettings.Load().GetEndReserved() != 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
 		position.LossRecoveryCount = position.RecoveryCount
 	}
 }
@@ -78,7 +78,7 @@ func (s *State) GetAdmissions(request *protocol.RegisterRequest) map[uint64]Disk
 // CountUnseenVolumes returns the number of unknown ids whose loss is not declared.
 func (s *State) CountUnseenVolumes() (volumeCount uint64) {
 	for _, ids := range s.current.Load().listUnknownVolumes() {
-		if !ids.IsLost {
+		if !ids.IsLost && !ids.isBeingRestored() {
 			volumeCount += uint64(ids.Last-ids.First) + 1
 		}
 	}
@@ -179,7 +179,7 @@ func (t transition) markUnknownVolumesLost() {
 	ranges := slices.Clone(t.listUnknownVolumes())
 	for index, ids := range ranges {
 		ranges[index] = proto.CloneOf(ids)
-		ranges[index].IsLost = true
+		ranges[index].IsLost = !ids.isBeingRestored()
 	}
 	t.unknownVolumes.Store(&ranges)
 }

@@ -126,6 +126,10 @@ func (s *State) ListEvidence(request *protocol.ListEvidenceRequest) *protocol.Li
 			id = settings.EndReserved - 1
 			continue
 		}
+		if ids := s.current.Load().findUnknownRange(id); ids.GetRestoreId() != 0 && ids.IsLost {
+			id = ids.Last // Millions of ids, none of which has a volume.
+			continue
+		}
 		if id >= request.EndVolume || size >= protocol.RecoveryPageBytes {
 			response.NextVolume = id
 			return response

@@ -102,6 +102,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.importSettings.Store(record.ImportSettings)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
+	r.backup.Store(record.Backup)
 	r.collections.Store((*collection.Set)(nil).Merge(record.Collections...))
 	r.migration.Store(int32(record.Migration))
 	r.lastRestart.Store(record.LastRestart)

@@ -120,7 +120,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(), Migration: MigrationRecord(c.migration.Load()),
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
-		Collections: c.collections.Load().List(),
+		Collections: c.collections.Load().List(), Backup: c.backup.Load(),
 	}
 }
 

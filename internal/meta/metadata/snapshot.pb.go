@@ -207,7 +207,9 @@ type ClusterRecord struct {
 	// From cluster version 3 on.
 	AbsentParts *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
 	// From cluster version 4 on.
-	Collections   []*protocol.Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
+	Collections []*protocol.Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
+	// From cluster version 4 on.
+	Backup        *protocol.BackupRecord `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
 func (x *ClusterRecord) GetCollections() []*protocol.Collection {
 	if x != nil {
 		return x.Collections
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetBackup() *protocol.BackupRecord {
+	if x != nil {
+		return x.Backup
 	}
 	return nil
 }
@@ -536,7 +545,9 @@ type VolumeRange struct {
 	// A restart has skipped the ids, or a rebuild by release 0.3.0 that found no sign of an absent import volume. From cluster version 3 on.
 	HasNoParts bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
 	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
-	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
+	IsUnused bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
+	// From cluster version 4 on: this restore fills the ids or, with is_lost, has finished.
+	RestoreId     uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +615,13 @@ func (x *VolumeRange) GetIsUnused() bool {
 		return x.IsUnused
 	}
 	return false
+}
+
+func (x *VolumeRange) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
 }
 
 // Withdrawal is an ordered change that is not yet final.
@@ -1690,7 +1708,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xaa\x06\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xe1\x06\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1708,7 +1726,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12>\n" +
 	"\tmigration\x18( \x01(\x0e2 .smalti.metadata.MigrationRecordR\tmigration\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\x12=\n" +
-	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\x10\x10\x11\"O\n" +
+	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollections\x125\n" +
+	"\x06backup\x18Z \x01(\v2\x1d.smalti.protocol.BackupRecordR\x06backupJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
@@ -1721,14 +1740,16 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
 	"nextVolume\x12.\n" +
-	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\x8f\x01\n" +
+	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\xae\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12 \n" +
 	"\fhas_no_parts\x18\x04 \x01(\bR\n" +
 	"hasNoParts\x12\x1b\n" +
-	"\tis_unused\x18\x05 \x01(\bR\bisUnused\"\xcf\x01\n" +
+	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
@@ -1885,13 +1906,14 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*ReportRecord)(nil),              // 19: smalti.metadata.ReportRecord
 	(*protocol.ImportSettings)(nil),   // 20: smalti.protocol.ImportSettings
 	(*protocol.Collection)(nil),       // 21: smalti.protocol.Collection
-	(*protocol.ListedServer)(nil),     // 22: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 23: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 24: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 25: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 26: smalti.protocol.ImportState
-	(*protocol.VolumeClass)(nil),      // 27: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),       // 28: smalti.protocol.ExpiryMark
+	(*protocol.BackupRecord)(nil),     // 22: smalti.protocol.BackupRecord
+	(*protocol.ListedServer)(nil),     // 23: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 24: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 25: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 26: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 27: smalti.protocol.ImportState
+	(*protocol.VolumeClass)(nil),      // 28: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),       // 29: smalti.protocol.ExpiryMark
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -1902,27 +1924,28 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
 	21, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
-	22, // 8: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
-	2,  // 9: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	10, // 10: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	23, // 11: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	11, // 12: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	1,  // 13: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	15, // 14: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	19, // 15: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	18, // 16: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	24, // 17: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	25, // 18: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	17, // 19: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	26, // 20: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	16, // 21: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
-	27, // 22: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
-	28, // 23: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	22, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
+	23, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	2,  // 10: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	10, // 11: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	24, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	11, // 13: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	1,  // 14: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	15, // 15: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	19, // 16: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	18, // 17: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	25, // 18: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	26, // 19: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	17, // 20: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	27, // 21: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	16, // 22: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
+	28, // 23: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
+	29, // 24: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }

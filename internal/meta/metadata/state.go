@@ -64,6 +64,7 @@ type contents struct {
 	absentParts      atomic.Pointer[AbsentPartsRecord]
 	lastRestart      atomic.Pointer[RestartRecord]
 	loss             atomic.Pointer[LossRecord]
+	backup           atomic.Pointer[protocol.BackupRecord]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
@@ -159,6 +160,10 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.changeImport(kind.ChangeImport)
 	case *Command_ConfigureCollection:
 		return apply.configureCollection(kind.ConfigureCollection)
+	case *Command_RecordBackup:
+		return apply.recordBackup(kind.RecordBackup.GetRecord())
+	case *Command_ChangeRestore:
+		return apply.changeRestore(kind.ChangeRestore)
 	case *Command_DeclareLoss:
 		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_RecordRestart:
@@ -269,20 +274,32 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 	if id == 0 || id >= c.nextVolume.Load() {
 		return nil, nil, ErrUnknownVolume
 	}
-	if entry := c.volumes.get(id); entry != nil {
-		if volume := entry.ordered.Load(); volume != nil {
-			return volume, entry, nil
-		}
+	if volume, entry := c.getVolume(id); volume != nil {
+		return volume, entry, nil
 	}
 	if c.importSettings.Load().IsReserved(id) {
 		return nil, nil, errVolumeReserved
 	}
-	if ids := c.findUnknownRange(id); ids.GetIsLost() {
+	switch ids := c.findUnknownRange(id); {
+	case ids.GetIsLost():
 		return nil, nil, ErrUnknownVolume
-	} else if ids != nil {
+	case ids.isBeingRestored():
+		return nil, nil, errVolumeNotRestored
+	case ids != nil:
 		return nil, nil, ErrUnseenVolume
 	}
+	// A restore may have created the volume and finished since the first read.
+	if volume, entry := c.getVolume(id); volume != nil {
+		return volume, entry, nil
+	}
 	return nil, nil, ErrVolumeDropped
+}
+
+func (c *contents) getVolume(id uint32) (*Volume, *volumeEntry) {
+	if entry := c.volumes.get(id); entry != nil {
+		return entry.ordered.Load(), entry
+	}
+	return nil, nil
 }
 
 func newInvalidError(format string, arguments ...any) error {

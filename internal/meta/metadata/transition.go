@@ -27,7 +27,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 		t.volumeCounts[current.State].Add(1)
 	}
 	t.storeVolume(id, current)
-	if previous == nil {
+	if id >= t.nextVolume.Load() {
 		t.nextVolume.Store(id + 1)
 	}
 	if slices.ContainsFunc(previous.getReplicas(), func(replica ReplicaPlacement) bool { return current == nil || current.FindReplica(replica.ID) == nil }) {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,6 +46,9 @@ func (t transition) configureImports(command *ConfigureImports) error {
 		return newInvalidError("imports need cluster version %d", version.Cluster2)
 	}
 	request, previous := command.GetRequest(), t.importSettings.Load()
+	if err := cmp.Or(t.checkNotRestoring(), t.checkCeiling(request.GetEndReserved())); err != nil {
+		return err
+	}
 	phase, err := importphase.GetPhase(previous).ApplyRequest(request)
 	if err != nil {
 		return newInvalidError("%v", err)
@@ -60,14 +64,14 @@ func (t transition) configureImports(command *ConfigureImports) error {
 		settings.OldMasters = request.OldMasters
 	}
 	switch end := request.GetEndReserved(); {
-	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
+	case request.EndReserved == nil || previous.GetEndReserved() != 0 && end == previous.EndReserved:
 		if previous.GetIsSuspended() && !settings.IsSuspended {
 			for _, source := range t.listLostMaps() {
 				t.discardMap(t.getImport(source))
 			}
 		}
 		t.importSettings.Store(settings)
-	case previous != nil:
+	case previous.GetEndReserved() != 0:
 		return newInvalidError("the ids from %d to %d are already reserved, and a cluster has one such range", previous.FirstReserved, previous.EndReserved-1)
 	case end <= t.findFirstReservableID(end) || end > MaxFirstVolumeID:
 		return newInvalidError("the first volume id is %d, expected above the next volume's %d and up to %d", end, t.nextVolume.Load(), MaxFirstVolumeID)
@@ -93,7 +97,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		}
 	case protocol.ChangeImportRequest_CLOSE, protocol.ChangeImportRequest_RESTORE:
 	default:
-		if err := phase.CheckImporter(); err != nil {
+		if err := cmp.Or(t.checkNotRestoring(), phase.CheckImporter()); err != nil {
 			return ImportResult{Err: err}
 		}
 	}

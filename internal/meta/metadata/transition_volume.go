@@ -34,8 +34,21 @@ func (t transition) createVolume(request *NewVolume, imported *protocol.ImportSt
 	if id == math.MaxUint32 {
 		return newInvalidError("all volume ids are used")
 	}
+	volume, err := t.placeVolume(id, request)
+	if err := cmp.Or(err, t.checkCeiling(id)); err != nil {
+		return err
+	}
+	if imported != nil {
+		volume.State, volume.Import = Draining, imported
+	}
+	t.publishVolume(nil, volume)
+	return nil
+}
+
+// placeVolume returns a writable volume that is not published yet.
+func (t transition) placeVolume(id uint32, request *NewVolume) (*Volume, error) {
 	if len(request.GetSecret()) != fileid.SecretSize || len(request.Replicas) != replicaset.VoterCount {
-		return newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
+		return nil, newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
 			len(request.GetReplicas()), len(request.GetSecret()), replicaset.VoterCount, fileid.SecretSize)
 	}
 	volume := &Volume{
@@ -44,18 +57,14 @@ func (t transition) createVolume(request *NewVolume, imported *protocol.ImportSt
 	}
 	volume.Class = collection.DecodeClass(request.Class)
 	if err := t.checkClass(volume.Class); err != nil {
-		return err
-	}
-	if imported != nil {
-		volume.State, volume.Import = Draining, imported
+		return nil, err
 	}
 	for _, target := range request.Replicas {
 		if err := t.appendReplica(volume, target, ReplicaPlacement{ReservedBytes: request.SizeLimitBytes}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	t.publishVolume(nil, volume)
-	return nil
+	return volume, nil
 }
 
 // appendReplica places replica at target, if its reservation fits there.
@@ -126,6 +135,9 @@ func (t transition) changeVolume(change *VolumeChange) error {
 	}
 	if change.Epoch != previous.Epoch {
 		return ErrConflict
+	}
+	if err := t.checkChangeDuringRestore(previous, change.Action); err != nil {
+		return err
 	}
 	volume := previous.cloneNextEpoch()
 	switch change.Action {

@@ -88,9 +88,14 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	if err != nil {
 		return nil, err
 	}
+	if !imported.Settings.IsReserved(l.Volume) {
+		return nil, rpc.Errorf(rpc.Unavailable, "a restore has just taken volume id %d", l.Volume)
+	}
 	// A delete starts with the lookup of its volume, and a recorded delete decides the lookup of its file in any phase.
 	action, err := importphase.Classify(l.Volume, imported).Decide(importphase.Delete)
-	if action == importphase.Refuse {
+	if action == importphase.Refuse && r.server.state.IsRestoring() {
+		return nil, rpc.Errorf(rpc.Unavailable, "volume id %d: %s", l.Volume, protocol.RestoreMarker)
+	} else if action == importphase.Refuse {
 		return nil, err
 	}
 	response, err := r.locateImport(ctx, l.Volume, imported, action)

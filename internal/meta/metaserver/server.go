@@ -125,6 +125,7 @@ func (s *Server) registerProcedures() {
 	s.registerImportProcedures(server)
 	s.registerLossProcedures(server)
 	s.registerCollectionProcedures(server)
+	s.registerBackupProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, requireMigratedInline(s, s.serveLookup))
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)

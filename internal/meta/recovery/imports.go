@@ -65,7 +65,7 @@ func (p *planner) mergeImports(servers []*source) error {
 	if slices.ContainsFunc(servers, func(server *source) bool { return slices.ContainsFunc(server.MissedImports, isUntranslated) }) {
 		p.cluster.ImportSettings = importphase.SuspendCutovers(p.cluster.ImportSettings)
 	}
-	p.summary.MayLackParts = p.cluster.ImportSettings != nil
+	p.summary.MayLackParts = p.cluster.ImportSettings.GetEndReserved() != 0
 	// The records may grow, so they are split into pages again.
 	pages := p.pages
 	p.pages = nil

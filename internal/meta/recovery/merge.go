@@ -19,7 +19,7 @@ import (
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
-		v.MayLackFiles = v.lacksWitness(evidence)
+		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence)
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0

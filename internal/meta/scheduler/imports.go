@@ -64,7 +64,7 @@ func (v *volumePlanner) awaitsImportedFiles() bool {
 	return v.Import != nil && (v.Import.Session != 0 || !v.Import.IsSwitched) && v.TakesImportedFiles() && v.ages.State < maxWritableAge
 }
 
-// isBeingImported reports whether a part needs its reservation for the files of a running pass.
+// isBeingImported reports whether a part needs its reservation for the files of a running pass, or a volume for those of a restore.
 func (v *volumePlanner) isBeingImported() bool {
-	return v.awaitsImportedFiles() && v.Import.Session != 0
+	return v.awaitsImportedFiles() && v.Import.Session != 0 || v.IsBeingRestored()
 }

@@ -60,7 +60,8 @@ type volumePlanner struct {
 // when one of its disks appears in ListEvacuatedDisks.
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
-	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && (!v.mayHaveUncommittedFiles() || v.isAbandoned()) && !p.settings.CompactionPaused {
+	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && (!v.mayHaveUncommittedFiles() || v.isAbandoned()) && !p.settings.CompactionPaused &&
+		!p.state.IsRestoring() {
 		if v.isUploading() || v.hasDetachedUpload(v.ID) || !v.canRecordDrop() {
 			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)
@@ -103,7 +104,9 @@ func (v *volumePlanner) planLifecycle() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN})
 		}
 	case metadata.Draining:
-		if remaining := v.config.AssignLifetime + sealMargin - v.ages.State; remaining > 0 {
+		if v.IsBeingRestored() {
+			break // The restore seals it.
+		} else if remaining := v.config.AssignLifetime + sealMargin - v.ages.State; remaining > 0 {
 			v.revisitAfter(remaining)
 		} else if v.awaitsImportedFiles() {
 			v.revisitAfter(maxWritableAge - v.ages.State)

@@ -85,7 +85,7 @@ func (c *Cluster) lookUp(ctx context.Context, volume uint32, includesBitmaps boo
 	switch settings := response.GetSettings(); {
 	case err != nil:
 		return nil, fmt.Errorf("look up volume %d: %w", volume, err)
-	case settings == nil:
+	case settings.GetEndReserved() == 0:
 		return nil, fmt.Errorf("volume %d: %w, and neither is any other", volume, ErrNotReserved)
 	case !settings.IsReserved(volume):
 		return nil, fmt.Errorf("volume %d: %w; those from %d to %d are", volume, ErrNotReserved, settings.FirstReserved, settings.EndReserved-1)

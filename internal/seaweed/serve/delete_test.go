@@ -71,7 +71,7 @@ func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
 
 func TestMissedStateOfRelease030UndoesNoDelete(t *testing.T) {
 	service, c := startService(t)
-	c.state, c.settings = new(protocol.ImportState), new(protocol.ImportSettings)
+	c.state, c.settings = new(protocol.ImportState), &protocol.ImportSettings{EndReserved: 9}
 	missed := &protocol.ImportState{Source: testNeedle.Volume, DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}
 	require.NoError(t, service.SettleMissedState(t.Context(), missed))
 	require.Len(t, c.records, 1)

@@ -153,7 +153,7 @@ func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
 	requireCodes(rpc.NotFound, 0)
 	c.absenceErr = rpc.Errorf(rpc.Unavailable, "absent")
 	requireCodes(rpc.Unavailable, rpc.Unavailable)
-	c.absenceErr, c.settings = protocol.ErrPartLost, &protocol.ImportSettings{IsSuspended: true}
+	c.absenceErr, c.settings = protocol.ErrPartLost, &protocol.ImportSettings{EndReserved: 9, IsSuspended: true}
 	requireCodes(rpc.Unavailable, 0)
 	c.settings.IsSuspended = false
 	requireCodes(rpc.NotFound, 0)
@@ -161,7 +161,7 @@ func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
 
 func TestTombstonesOfAnEarlierCutoverSuspendTheCurrentOne(t *testing.T) {
 	service, c := startService(t)
-	c.settings = new(protocol.ImportSettings)
+	c.settings = &protocol.ImportSettings{EndReserved: 9}
 	require.NoError(t, service.SettleMissedState(t.Context(), &protocol.ImportState{MapFile: c.state.MapFile}))
 	require.False(t, c.settings.IsSuspended)
 	require.NoError(t, service.SettleMissedState(t.Context(), &protocol.ImportState{MapFile: 1}))

@@ -30,7 +30,7 @@ var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has an earl
 
 func isRetryable(err error) bool {
 	return rpc.CodeOf(err).IsNodeSpecific() && !protocol.IsMigrationError(err) && !strings.Contains(err.Error(), readstate.WaiverCommand) &&
-		!strings.Contains(err.Error(), protocol.UnseenVolumeMarker)
+		!strings.Contains(err.Error(), protocol.UnseenVolumeMarker) && !strings.Contains(err.Error(), protocol.RestoreMarker)
 }
 
 // metadataCall is a procedure of the metadata nodes, with its own estimate of when to try another node.

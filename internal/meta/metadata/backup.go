@@ -1,0 +1,80 @@
+package metadata
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
+
+// GetBackupRecord returns nil unless a backup has begun since the bootstrap or the last rebuild. The caller must not modify the result.
+func (s *State) GetBackupRecord() *protocol.BackupRecord { return s.current.Load().backup.Load() }
+
+func (t transition) recordBackup(record *protocol.BackupRecord) error {
+	if err := t.state.CheckFinalized(); err != nil {
+		return err
+	}
+	previous := t.backup.Load()
+	next := &protocol.BackupRecord{
+		VolumeCeiling: max(previous.GetVolumeCeiling(), record.GetVolumeCeiling()), StartTimeUnix: max(previous.GetStartTimeUnix(), record.GetStartTimeUnix()),
+	}
+	if previous == nil && next.VolumeCeiling < t.nextVolume.Load()-1 {
+		return newInvalidError("the ceiling %d is below the volume id %d", next.VolumeCeiling, t.nextVolume.Load()-1)
+	}
+	t.backup.Store(next)
+	return nil
+}
+
+// checkCeiling keeps the cluster from using a volume id that a cluster restored from its backup may use too.
+func (c *contents) checkCeiling(id uint32) error {
+	if ceiling := c.backup.Load().GetVolumeCeiling(); ceiling != 0 && id > ceiling {
+		return newInvalidError(`volume id %d is above the ceiling %d of the cluster's backups; "smalti backup" raises it once few ids remain`, id, ceiling)
+	}
+	return nil
+}
+
+// ListSkippedVolumes returns protocol.ClusterDescription.SkippedVolumes.
+func (s *State) ListSkippedVolumes() (skipped []*protocol.VolumeIDRange) {
+	for _, ids := range s.current.Load().listUnknownVolumes() {
+		skipped = append(skipped, &protocol.VolumeIDRange{First: ids.First, Last: ids.Last})
+	}
+	return skipped
+}
+
+// Describe returns the part of v that outlasts a restore.
+func (v *Volume) Describe() *protocol.VolumeDescription {
+	description := &protocol.VolumeDescription{Id: v.ID, Secret: v.Secret[:], Class: v.Class.Encode(), ExpiryMarks: v.ExpiryMarks}
+	if v.Import != nil {
+		state := v.Import.CloneWithoutDeletes()
+		state.Session, state.Owner, state.RenewalCount = 0, "", 0
+		state.IsArchive, state.DeletedKeys, state.DeletedCookies = v.Import.IsArchive, v.Import.DeletedKeys, v.Import.DeletedCookies
+		description.Import = state
+	}
+	return description
+}
+
+// ComputeVolumeDigest returns a hash of the description, the committed keys and the tombstones of volume. It is never 0.
+func (s *State) ComputeVolumeDigest(volume *Volume) uint64 {
+	digest := xxh3.Hash(mustMarshal(volume.Describe()))
+	if entry := s.current.Load().volumes.get(volume.ID); entry != nil {
+		entry.mutex.Lock()
+		defer entry.mutex.Unlock()
+		digest = entry.deleted.computeHash(^entry.committed.computeHash(digest))
+	}
+	return max(digest, 1)
+}
+
+func (b *bitmap) computeHash(seed uint64) uint64 {
+	var buffer [4 + 8*wordsPerBlock]byte
+	for position := range b.blocks {
+		encoded := binary.LittleEndian.AppendUint32(buffer[:0], b.blocks[position].index)
+		for _, word := range &b.blocks[position].words {
+			encoded = binary.LittleEndian.AppendUint64(encoded, word)
+		}
+		seed = xxh3.HashSeed(encoded, seed)
+	}
+	return seed
+}

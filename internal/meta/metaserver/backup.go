@@ -1,0 +1,176 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// digestsPerPage volumes of 13,000 files take a few milliseconds to hash.
+const digestsPerPage = 4096
+
+func (s *Server) registerBackupProcedures(server *rpc.Server) {
+	protocol.DescribeCluster.Handle(server, s.serveDescribeCluster)
+	protocol.GetClusterLoad.Handle(server, s.serveGetClusterLoad)
+	protocol.ListVolumeDigests.Handle(server, s.serveListVolumeDigests)
+	protocol.ExportVolume.Handle(server, s.serveExportVolume)
+	protocol.RecordBackup.Handle(server, s.serveRecordBackup)
+	protocol.ChangeRestore.Handle(server, s.serveChangeRestore)
+	protocol.IssueRestoreToken.Handle(server, s.serveIssueRestoreToken)
+	promauto.With(s.environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_cluster_backup_age_seconds", Help: "Time since the start of the last complete backup. +Inf without one since the bootstrap or the last rebuild.",
+	}, s.getBackupAgeSeconds)
+}
+
+// catchUpFinalized is catchUpConfirmed for a request that needs cluster version 4.
+func (s *Server) catchUpFinalized(ctx context.Context) error {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return err
+	}
+	if err := s.state.CheckFinalized(); err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return nil
+}
+
+func (s *Server) serveDescribeCluster(ctx context.Context, request *protocol.DescribeClusterRequest) (*protocol.ClusterDescription, error) {
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
+	bounds, err := s.clock.ReadBounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	description := &protocol.ClusterDescription{
+		Position: s.log.History().GetPosition(), EarliestTimeMs: bounds.Earliest.UnixMilli(), LatestTimeMs: bounds.Latest.UnixMilli(),
+		// In this order, no skipped or reserved id is above the counter for long enough to be read so.
+		SkippedVolumes: s.state.ListSkippedVolumes(), ImportSettings: s.state.ImportSettings(), NextVolume: s.state.NextVolumeID(),
+		Collections: s.state.Collections().List(), Backup: s.state.GetBackupRecord(),
+	}
+	if earlier := request.EarlierPosition; earlier != nil {
+		description.HasDiverged = s.log.History().Compare(earlier) != history.Contained || earlier.LossEpoch != description.Position.GetLossEpoch()
+	}
+	description.RestoreId, description.IsRestoring = s.state.GetRestore()
+	if err := s.state.CheckRestorable(); err != nil {
+		description.RestoreRefusal = err.Error()
+	}
+	return description, nil
+}
+
+func (s *Server) serveGetClusterLoad(context.Context, *protocol.Empty) (*protocol.ClusterLoad, error) {
+	load := &protocol.ClusterLoad{LiveFileCount: s.state.Totals().LiveFileCount}
+	for _, server := range s.state.Servers() {
+		load.DiskCount += uint32(len(server.Disks))
+	}
+	return load, nil
+}
+
+func (s *Server) serveListVolumeDigests(ctx context.Context, request *protocol.ListVolumeDigestsRequest) (*protocol.ListVolumeDigestsResponse, error) {
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
+	response := new(protocol.ListVolumeDigestsResponse)
+	for _, volume := range s.state.ListVolumes(request.AfterVolume, digestsPerPage) {
+		listed := &protocol.VolumeDigest{
+			Volume: volume.ID, ImportSource: volume.Import.GetSource(), MapVersion: volume.Import.GetMapVersion(),
+			Collection: volume.Class.Collection, IsBeingRestored: volume.IsBeingRestored(),
+		}
+		if s.confirmation.IsVolumeConfirmed(volume.ID) {
+			listed.Digest = s.state.ComputeVolumeDigest(volume)
+		}
+		response.Volumes = append(response.Volumes, listed)
+	}
+	return response, nil
+}
+
+func (s *Server) serveExportVolume(ctx context.Context, request *protocol.ExportVolumeRequest) (*protocol.VolumeExport, error) {
+	if !s.confirmation.IsVolumeConfirmed(request.Volume) {
+		if _, err := s.confirmation.ConfirmVolume(ctx, time.Now().Add(requestTimeout), request.Volume, nil); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
+	export := new(protocol.VolumeExport)
+	volume, err := s.state.LookUpVolume(request.Volume)
+	if err == nil {
+		var states *protocol.GetFileStatesResponse
+		export.Digest = s.state.ComputeVolumeDigest(volume)
+		if states, err = s.state.GetFileStates(volume.ID, 0); err == nil {
+			status, _ := s.state.GetVolumeStatus(volume.ID)
+			export.Description, export.Committed, export.Deleted = volume.Describe(), states.Committed, states.Deleted
+			export.SizeBytes, export.IsBeingRestored = status.SizeBytes(), volume.IsBeingRestored()
+		}
+	}
+	export.IsDropped = errors.Is(err, metadata.ErrVolumeDropped)
+	bounds, err := s.clock.ReadBounds(ctx)
+	export.LatestTimeMs = bounds.Latest.UnixMilli()
+	return export, err
+}
+
+func (s *Server) serveRecordBackup(ctx context.Context, record *protocol.BackupRecord) (*protocol.Empty, error) {
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
+	return new(protocol.Empty), s.proposeRefusable(ctx, &metadata.RecordBackup{Record: record})
+}
+
+// proposeRefusable proposes an ordered command whose result is nil or an error.
+func (s *Server) proposeRefusable(ctx context.Context, command metadata.Body) error {
+	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if refusal, isRefused := result.Value.(error); isRefused {
+		return convertImportError(refusal)
+	}
+	return err
+}
+
+func (s *Server) serveChangeRestore(ctx context.Context, request *protocol.ChangeRestoreRequest) (*protocol.Empty, error) {
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
+	command := &metadata.ChangeRestore{Request: request}
+	if request.Action == protocol.ChangeRestoreRequest_CREATE_VOLUME && s.state.Volume(request.Volume.GetId()) == nil {
+		placement, err := s.controller.PlanPart(request.SizeBytes)
+		if err != nil {
+			code := rpc.NoSpace
+			if errors.Is(err, scheduler.ErrTargetsUnreachable) {
+				code = rpc.Unavailable
+			}
+			return nil, rpc.Errorf(code, "place %d bytes of volume %d: %w", request.SizeBytes, request.Volume.GetId(), err)
+		}
+		placement.Secret, placement.Class, command.NewVolume = request.Volume.GetSecret(), request.Volume.GetClass(), placement
+	}
+	return new(protocol.Empty), s.proposeRefusable(ctx, command)
+}
+
+func (s *Server) serveIssueRestoreToken(ctx context.Context, request *protocol.IssueRestoreTokenRequest) (*protocol.IssueUploadTokenResponse, error) {
+	if s.state.Volume(request.Volume) == nil {
+		if err := s.catchUpFinalized(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if volume := s.state.Volume(request.Volume); volume == nil || !volume.IsBeingRestored() {
+		return nil, rpc.Errorf(rpc.Sealed, "volume %d is not being restored", request.Volume)
+	}
+	token := s.environment.Auth.IssueBatchToken(request.Volume, request.FirstKey, fileid.MaxBatchCount, time.Now().Add(importTokenLifetime))
+	return &protocol.IssueUploadTokenResponse{Token: token}, nil
+}
+
+func (s *Server) getBackupAgeSeconds() float64 {
+	if startTimeUnix := s.state.GetBackupRecord().GetStartTimeUnix(); startTimeUnix != 0 {
+		return time.Since(time.Unix(startTimeUnix, 0)).Seconds()
+	}
+	return math.Inf(1)
+}
