@@ -1042,9 +1042,14 @@ type Volume struct {
 	// Saved files whose ids a diverged history deleted. Their tombstones from before the recovery are void. From cluster version 3 on.
 	DisputedKeys []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
 	// An operator has waived the promises for the volume, so its disputed keys are served. From cluster version 4 on.
-	IsWaived      bool          `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
-	Class         *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
-	ExpiryMarks   []*ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
+	IsWaived    bool          `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	Class       *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
+	ExpiryMarks []*ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
+	// The stripe from which index replicas read, and the one that is being encoded or verified. From cluster version 4 on.
+	Stripe        *Stripe `protobuf:"bytes,70,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	PendingStripe *Stripe `protobuf:"bytes,71,opt,name=pending_stripe,json=pendingStripe,proto3" json:"pending_stripe,omitempty"`
+	// Every stripe with a lower number, except those two, was removed. 0 if the volume never had a stripe.
+	NextStripe    uint32 `protobuf:"varint,72,opt,name=next_stripe,json=nextStripe,proto3" json:"next_stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1210,27 @@ func (x *Volume) GetExpiryMarks() []*ExpiryMark {
 	return nil
 }
 
+func (x *Volume) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *Volume) GetPendingStripe() *Stripe {
+	if x != nil {
+		return x.PendingStripe
+	}
+	return nil
+}
+
+func (x *Volume) GetNextStripe() uint32 {
+	if x != nil {
+		return x.NextStripe
+	}
+	return 0
+}
+
 type VolumeMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1223,7 +1249,9 @@ type VolumeMember struct {
 	// The replica that this one is taking over from, or 0.
 	Replaces uint32 `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The disk is declared lost, and an operator has accepted the loss of what only it had. From cluster version 4 on.
-	IsWaived      bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	IsWaived bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	// The replica has the index of Volume.stripe instead of the content of its files. It never changes. From cluster version 4 on.
+	IsIndex       bool `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1359,13 @@ func (x *VolumeMember) GetReplaces() uint32 {
 func (x *VolumeMember) GetIsWaived() bool {
 	if x != nil {
 		return x.IsWaived
+	}
+	return false
+}
+
+func (x *VolumeMember) GetIsIndex() bool {
+	if x != nil {
+		return x.IsIndex
 	}
 	return false
 }
@@ -1763,7 +1798,9 @@ type HeartbeatRequest struct {
 	// Present while a peer is silent, from cluster version 4 on.
 	PeerReport *PeerReport `protobuf:"bytes,20,opt,name=peer_report,json=peerReport,proto3" json:"peer_report,omitempty"`
 	// See WitnessRequest.
-	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
+	SeenHistory []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
+	// From cluster version 4 on.
+	ShardReport   *ShardReport `protobuf:"bytes,70,opt,name=shard_report,json=shardReport,proto3" json:"shard_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1940,13 @@ func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetShardReport() *ShardReport {
+	if x != nil {
+		return x.ShardReport
+	}
+	return nil
+}
+
 // PeerReport describes the paths from a volume server to the other servers of its writable volumes.
 type PeerReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2029,8 +2073,15 @@ type ReplicaStatus struct {
 	MayHaveUncommitted bool `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
 	// The compaction of finished_compaction_grant failed. From cluster version 3.
 	CompactionFailed bool `protobuf:"varint,14,opt,name=compaction_failed,json=compactionFailed,proto3" json:"compaction_failed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only of an index replica, whose size_bytes and garbage_bytes omit the stripe: the number of the stripe whose
+	// manifest it has synced, and the bytes of the deleted files in that stripe's image. From cluster version 4 on.
+	StripeNumber       uint32 `protobuf:"varint,70,opt,name=stripe_number,json=stripeNumber,proto3" json:"stripe_number,omitempty"`
+	StripeGarbageBytes uint64 `protobuf:"varint,71,opt,name=stripe_garbage_bytes,json=stripeGarbageBytes,proto3" json:"stripe_garbage_bytes,omitempty"`
+	// The rate of reads from a disk in the least busy of the last six periods of ten minutes, so a scan of the volume leaves
+	// it at 0. It is rounded down to a power of 2, and is 0 below 64 and in a volume that is not sealed. From cluster version 4 on.
+	ReadsPerHour  uint32 `protobuf:"varint,72,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2140,6 +2191,27 @@ func (x *ReplicaStatus) GetCompactionFailed() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetStripeNumber() uint32 {
+	if x != nil {
+		return x.StripeNumber
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetStripeGarbageBytes() uint64 {
+	if x != nil {
+		return x.StripeGarbageBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetReadsPerHour() uint32 {
+	if x != nil {
+		return x.ReadsPerHour
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As for Sync, but without a read round: it does not release waiting reads.
@@ -2155,8 +2227,10 @@ type HeartbeatResponse struct {
 	StatusesDeferred bool `protobuf:"varint,5,opt,name=statuses_deferred,json=statusesDeferred,proto3" json:"statuses_deferred,omitempty"`
 	// For the catalogs, from which a recovery reads them.
 	ImportSettings *ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last slot that changed a group in which the server has or had a member; see ListShardGroupsRequest.
+	GroupSlot     uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -2229,6 +2303,13 @@ func (x *HeartbeatResponse) GetImportSettings() *ImportSettings {
 		return x.ImportSettings
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetGroupSlot() uint64 {
+	if x != nil {
+		return x.GroupSlot
+	}
+	return 0
 }
 
 // ReportDelayRequest goes to every metadata node, many times a second, from a volume server with a queue.
@@ -3335,7 +3416,7 @@ var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\"_\n" +
+	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\x1a&internal/cluster/protocol/stripe.proto\"_\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -3411,7 +3492,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
-	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xfd\x05\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\x8f\a\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3431,7 +3512,11 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
 	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x122\n" +
 	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +
-	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xde\x02\n" +
+	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\x12/\n" +
+	"\x06stripe\x18F \x01(\v2\x17.smalti.protocol.StripeR\x06stripe\x12>\n" +
+	"\x0epending_stripe\x18G \x01(\v2\x17.smalti.protocol.StripeR\rpendingStripe\x12\x1f\n" +
+	"\vnext_stripe\x18H \x01(\rR\n" +
+	"nextStripe\"\xf9\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -3443,7 +3528,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
 	"\breplaces\x18\x0f \x01(\rR\breplaces\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaivedJ\x04\b\x06\x10\a\"\xee\x01\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x12\x19\n" +
+	"\bis_index\x18F \x01(\bR\aisIndexJ\x04\b\x06\x10\a\"\xee\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +
@@ -3478,7 +3564,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x85\x05\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc6\x05\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -3498,7 +3584,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"machine_id\x18\x0f \x01(\x06H\x00R\tmachineId\x88\x01\x01\x12<\n" +
 	"\vpeer_report\x18\x14 \x01(\v2\x1b.smalti.protocol.PeerReportR\n" +
 	"peerReport\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistoryB\r\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\x12?\n" +
+	"\fshard_report\x18F \x01(\v2\x1c.smalti.protocol.ShardReportR\vshardReportB\r\n" +
 	"\v_machine_id\"k\n" +
 	"\n" +
 	"PeerReport\x12\x1d\n" +
@@ -3508,7 +3595,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"SilentPeer\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa7\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa4\x04\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -3522,7 +3609,10 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x12#\n" +
 	"\rrestart_count\x18\t \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
-	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\"\xa9\x02\n" +
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\x12#\n" +
+	"\rstripe_number\x18F \x01(\rR\fstripeNumber\x120\n" +
+	"\x14stripe_garbage_bytes\x18G \x01(\x04R\x12stripeGarbageBytes\x12$\n" +
+	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xc8\x02\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3530,7 +3620,9 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
 	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12+\n" +
 	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\x12H\n" +
-	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\"]\n" +
+	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12\x1d\n" +
+	"\n" +
+	"group_slot\x18F \x01(\x04R\tgroupSlot\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x8c\x02\n" +
@@ -3690,7 +3782,9 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*ImportState)(nil),           // 46: smalti.protocol.ImportState
 	(*ImportSettings)(nil),        // 47: smalti.protocol.ImportSettings
 	(*ExpiryMark)(nil),            // 48: smalti.protocol.ExpiryMark
-	(*Collection)(nil),            // 49: smalti.protocol.Collection
+	(*Stripe)(nil),                // 49: smalti.protocol.Stripe
+	(*Collection)(nil),            // 50: smalti.protocol.Collection
+	(*ShardReport)(nil),           // 51: smalti.protocol.ShardReport
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3712,42 +3806,45 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	47, // 16: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
 	40, // 17: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
 	48, // 18: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	3,  // 19: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	42, // 20: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 21: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 22: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	49, // 23: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
-	42, // 24: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 25: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 26: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 27: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	21, // 28: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	19, // 29: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
-	42, // 30: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	20, // 31: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
-	15, // 32: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	47, // 33: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	42, // 34: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 35: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	42, // 36: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	42, // 37: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	28, // 38: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	42, // 39: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	29, // 40: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 41: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	32, // 42: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 43: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 44: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 45: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	42, // 46: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 47: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	29, // 48: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 49: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	49, // 19: smalti.protocol.Volume.stripe:type_name -> smalti.protocol.Stripe
+	49, // 20: smalti.protocol.Volume.pending_stripe:type_name -> smalti.protocol.Stripe
+	3,  // 21: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	42, // 22: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 23: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 24: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	50, // 25: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	42, // 26: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 27: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 28: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 29: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	21, // 30: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	19, // 31: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
+	42, // 32: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	51, // 33: smalti.protocol.HeartbeatRequest.shard_report:type_name -> smalti.protocol.ShardReport
+	20, // 34: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
+	15, // 35: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	47, // 36: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	42, // 37: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 38: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	42, // 39: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	42, // 40: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	28, // 41: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	42, // 42: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	29, // 43: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 44: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	32, // 45: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 46: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 47: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 48: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	42, // 49: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 50: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	29, // 51: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 52: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3758,6 +3855,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
+	file_internal_cluster_protocol_stripe_proto_init()
 	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_cluster_protocol_metadata_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
