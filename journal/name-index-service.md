@@ -26,6 +26,7 @@ The state machine and the node existed, but no command ran them, no file was eve
 - **That the archive needs a complete listing.** After a rebuild of the metadata without some disks, every listing is marked as incomplete for good, so the archiver and the audit never worked again
   (2 of the first 20 simulated seeds). A missing file only makes the restore point older, so both now proceed, and say so.
 - **That Pebble returns an error when its disk is full.** Its `Open` flushes the write-ahead logs, which it creates even when they are disabled, and repeats a failing flush forever. The simulation hung there. The store now removes those empty files first.
+- **That the runbook for files without a holder covers objects.** `ls` and `rm` never touch reserved collections, so one such file kept its volume degraded forever (1 of 125 seeds). `admin index delete-unreadable` ends that.
 
 ## Measured
 

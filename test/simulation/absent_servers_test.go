@@ -15,6 +15,9 @@ type absentServers struct {
 func (s *simulation) loseServers(servers []*machine) {
 	s.logf("the disks of %v are lost", servers)
 	s.round.absentServers = absentServers{servers, s.cutPower(servers...)}
+	if s.index != nil && s.round.mayHaveLostRequests() {
+		s.index.mayHaveLostFiles = true
+	}
 }
 
 // mayHaveLostRequests reports whether both disks that synced a request may be lost. Otherwise a waiver excuses no wrong answer.

@@ -49,12 +49,15 @@ func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
 		overlay.Edit{Path: "net/admission/saturation.go", Original: "metrics.Read(sample)", Replacement: "if true { return 0 }"},
 		// A seed has too few deletes to use up the real reserve.
 		overlay.Edit{Path: "disk/catalog/sync.go", Original: "reserveSize = 64 << 10", Replacement: "reserveSize = 2 << 10"},
+		// The default scheduler's goroutine outlives a failed Open, which only the exit of a real process repairs.
+		overlay.Edit{Path: "index/pebblestore/store.go", Original: "s.options.EnsureDefaults()",
+			Replacement: "s.options.EnsureDefaults(); s.options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()"},
 	)...)
 }
 
 func newSeedCommand(binary string, seed uint64, timeout time.Duration) *exec.Cmd {
 	arguments := []string{"-test.v", "-test.run=^TestSeeds$", "-seeds=1", fmt.Sprint("-first-seed=", seed), fmt.Sprint("-test.timeout=", timeout)}
-	for _, name := range []string{"rounds", "simulated-time", "fault", "logs", "answers"} {
+	for _, name := range []string{"rounds", "simulated-time", "fault", "index", "logs", "answers"} {
 		arguments = append(arguments, fmt.Sprintf("-%s=%s", name, flag.Lookup(name).Value))
 	}
 	return harness.NewDeterministicCommand(binary, arguments...)

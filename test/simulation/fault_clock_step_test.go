@@ -4,7 +4,9 @@ import "time"
 
 var _ = register(&faults, fault{name: "clock step", severity: transient, needsDeterminism: true, inject: func(s *simulation, target *machine) bool {
 	stepClock := func(step time.Duration) {
+		s.recordWrongClocks()
 		target.clockOffset += step
+		s.recordWrongClocks()
 		target.process.SetClockOffset(int64(target.clockOffset))
 		s.logf("the clock of %s is off by %v", target, target.clockOffset)
 	}

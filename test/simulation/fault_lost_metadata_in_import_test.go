@@ -6,7 +6,9 @@ import (
 )
 
 var _ = register(&faults, fault{name: "disaster during an import", severity: disaster, inject: func(s *simulation, _ *machine) bool {
-	disasters := filterElements(faults, func(f fault) bool { return f.severity == disaster && f.name != "disaster during an import" })
+	disasters := filterElements(faults, func(f fault) bool {
+		return f.severity == disaster && f.name != "disaster during an import" && (s.index != nil || !f.needsIndex)
+	})
 	s.injectDuringTask(drawElement(s, disasters), findFault("import"))
 	return s.old != nil
 }})

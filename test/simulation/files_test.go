@@ -19,6 +19,8 @@ const (
 
 // fileSet has the ids that the application knows.
 type fileSet struct {
+	// index has the S3 objects. It is nil until prepareIndex has added a name index.
+	index        *nameIndex
 	files        []*file
 	filesByKey   map[fileKey]*file // nil for a file that trimFiles has removed.
 	contentCount uint64

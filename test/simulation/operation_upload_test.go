@@ -17,8 +17,9 @@ func (s *simulation) uploadNewFile() *answer {
 	a.content = s.newContent()
 	a.content.openUploadCount++
 	var info client.FileInfo
+	store := s.drawUploader()
 	s.callGoClient(a, http.StatusCreated, func(ctx context.Context) (err error) {
-		info, err = s.goClient.Upload(ctx, bytes.NewReader(a.content.getBytes()), client.Attributes{})
+		info, err = store.Upload(ctx, bytes.NewReader(a.content.getBytes()), client.Attributes{})
 		return err
 	})
 	if a.isSuccess() {

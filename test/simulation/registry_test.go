@@ -31,6 +31,8 @@ type fault struct {
 	needsDeterminism bool
 	// isLasting is set by newLastingFault.
 	isLasting bool
+	// needsIndex makes a round that starts with the fault add a name index.
+	needsIndex bool
 	// roles has those of the possible targets. nil means any.
 	roles []role
 	// inject returns when the fault has ended, and reports whether it took effect.
@@ -42,6 +44,8 @@ type operation struct {
 	name string
 	// weight is its relative frequency.
 	weight int
+	// needsIndex omits it in a cluster without a name index.
+	needsIndex bool
 	// run reports whether the operation succeeded.
 	run func(s *simulation) bool
 }

@@ -41,8 +41,10 @@ func (s *simulation) runRound(index int) {
 	if index == 0 {
 		first = selected[s.seed%uint64(len(selected))]
 	}
+	s.prepareIndex(first, index)
 	s.round = &round{appliedRemedies: map[string]bool{}, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
 		drawSubset(s, s.listMachines(metadataRole), len(s.metadataAddresses)/2), drawSubset(s, s.listMachines(volumeRole), 1),
+		drawSubset(s, s.listMachines(indexRole), len(indexAddresses)/2),
 	)}
 	if first.isLasting {
 		s.round.severity = transient
@@ -100,7 +102,7 @@ func (s *simulation) runRound(index int) {
 }
 
 func (s *simulation) injectFault(f fault) {
-	candidates := filterElements(s.listMachines(f.roles...), func(m *machine) bool {
+	candidates := filterElements(s.listTargets(f), func(m *machine) bool {
 		return f.severity != destructive && s.round.severity != tolerated || slices.Contains(s.round.victims, m)
 	})
 	target := drawElement(s, candidates)
@@ -113,6 +115,9 @@ func (s *simulation) injectFault(f fault) {
 }
 
 func (s *simulation) injectFaultAt(f fault, target *machine) {
+	if f.name == "clock step" && target.role == indexRole { // The index trusts the clocks of a majority.
+		target = s.listMachines(indexRole)[0]
+	}
 	s.logf("begin %s, %s", f.name, target)
 	hasEffect := f.inject(s, target)
 	s.logf("end   %s, %s, with effect: %t", f.name, target, hasEffect)
@@ -125,7 +130,9 @@ func (s *simulation) injectFaultAt(f fault, target *machine) {
 func (s *simulation) startWorkload() (stop func()) {
 	var weighted []operation
 	for _, o := range operations {
-		weighted = append(weighted, slices.Repeat([]operation{o}, o.weight)...)
+		if s.index != nil || !o.needsIndex {
+			weighted = append(weighted, slices.Repeat([]operation{o}, o.weight)...)
+		}
 	}
 	isStopped, maxInterval := false, drawElement(s, []time.Duration{40 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond})
 	generator := s.startTask(func() {

@@ -63,7 +63,7 @@ func (s *simulation) exchangeHTTP(method, url string, header http.Header, body [
 
 var clientErrorStatuses = map[error]int{
 	client.ErrInvalid: http.StatusBadRequest, client.ErrNotFound: http.StatusNotFound,
-	client.ErrConflict: http.StatusConflict, client.ErrDeleted: http.StatusGone,
+	client.ErrConflict: http.StatusConflict, client.ErrDeleted: http.StatusGone, client.ErrUnauthorized: http.StatusUnauthorized,
 }
 
 // callGoClient sets the status and the error of a from the result of call, which runs unlocked.

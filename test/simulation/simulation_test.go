@@ -34,7 +34,8 @@ type simulation struct {
 	random *rand.Rand
 	cluster
 	fileSet
-	round *round
+	collections collectionSet
+	round       *round
 	// maxSeverity is that of all rounds so far.
 	maxSeverity severity
 	old         *oldCluster // nil before the first import.

@@ -17,8 +17,9 @@ import (
 )
 
 type indexCommand struct {
-	Audit         auditIndexCommand        `cmd:"" help:"Check that each object has its files, and each file one owner."`
-	RestorePoints listRestorePointsCommand `cmd:"" help:"List the states of the index that its archive can restore."`
+	Audit            auditIndexCommand        `cmd:"" help:"Check that each object has its files, and each file one owner."`
+	RestorePoints    listRestorePointsCommand `cmd:"" help:"List the states of the index that its archive can restore."`
+	DeleteUnreadable deleteUnreadableCommand  `cmd:"" help:"Give up the files of the index that only lost disks stored."`
 }
 
 type auditIndexCommand struct {
@@ -99,4 +100,38 @@ func (listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) er
 		t.addRow(record.RestorePoint, record.SavedAt.Format(time.RFC3339), humanize.IBytes(uint64(record.ByteCount)))
 	}
 	return t.Flush()
+}
+
+type deleteUnreadableCommand struct {
+	Yes bool `env:"-" help:"Delete the files. Without it, the command only counts them."`
+}
+
+func (*deleteUnreadableCommand) Help() string {
+	return `It concerns the files of objects and of the archive that have no proven copy and get 503. First start every volume server that can run, and finish any rebuild and waiver. Afterwards, the audit names the damaged objects.`
+}
+
+func (c *deleteUnreadableCommand) Run(ctx context.Context, admin *AdminCommand) error {
+	cluster, err := openClient(&admin.Connection)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	files, err := clusterfiles.ListUnreadableFiles(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	format := "Unreadable files: %d. Add --yes to delete them.\n"
+	if c.Yes {
+		format = "Deleted %d unreadable files; run \"smalti admin index audit\".\n"
+		for _, file := range files {
+			if err := cluster.WithCollection(file.Collection).Delete(ctx, file.ID.String()); err != nil {
+				return err
+			}
+		}
+	}
+	if admin.JSON {
+		return printJSON(map[string]any{"fileCount": len(files), "deleted": c.Yes})
+	}
+	_, err = fmt.Printf(format, len(files))
+	return err
 }

@@ -21,8 +21,11 @@ const maxConcurrentStats = 32
 
 // visitCollection calls visit with each live file. isComplete is false if absent disks may have more, which can be so forever.
 func visitCollection(ctx context.Context, cluster *client.Client, collection string, visit func(fileid.ID)) (isComplete bool, _ error) {
-	isComplete = true
-	for request := (&protocol.ListFilesRequest{Collection: &collection}); ; {
+	return visitListing(ctx, cluster, &protocol.ListFilesRequest{Collection: &collection}, visit)
+}
+
+func visitListing(ctx context.Context, cluster *client.Client, request *protocol.ListFilesRequest, visit func(fileid.ID)) (isComplete bool, _ error) {
+	for isComplete = true; ; {
 		var page *protocol.ListFilesResponse
 		err := cluster.RetryCall(ctx, func() (err error) {
 			page, err = protocol.ListFiles.CallAny(ctx, cluster.MetadataNodes(), request)

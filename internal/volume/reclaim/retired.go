@@ -228,5 +228,5 @@ func (s *Service) reportClearedVoter(d *replica.Disk, store *storage.ReplicaStor
 	if retained := stored.Subtract(states.Committed).Subtract(states.Deleted); err == nil && retained.Count() <= protocol.MaxRetainedKeyCount {
 		return false, s.session.ClearVoter(s.ctx, id.Volume, id.Replica, slices.Collect(retained.Keys()))
 	}
-	return false, nil
+	return err != nil, nil // The read fault may end.
 }

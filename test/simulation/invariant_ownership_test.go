@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+// No file of an object is lost, none is leaked, the garbage queue drains, and the archive catches up.
+var _ = register(&invariants, invariant{name: "Ownership", checkConverged: deleteUnreadableFiles, checkAfterConvergence: func(s *simulation) error {
+	if s.index == nil {
+		return nil
+	}
+	var report *indexrpc.AuditResponse
+	s.waitUntilResolved(func() (err error) {
+		if report, err = callIndex(s, indexrpc.Audit, new(indexrpc.AuditRequest)); report.GetGarbageFileCount() > 0 {
+			return fmt.Errorf("the index has %d garbage files", report.GarbageFileCount)
+		}
+		return err
+	})
+	if !s.index.hasUnauditedRestore && (report.OrphanCount > 0 || report.LostFileCount > 0 && !s.index.mayHaveLostFiles) {
+		return fmt.Errorf("the audit reports %v", report)
+	}
+	if s.index.hasUnauditedRestore {
+		s.index.hasUnauditedRestore = false
+		for _, name := range report.DamagedObjects {
+			s.sendS3(http.MethodDelete, strings.TrimPrefix(name, bucketName+"/"), nil, nil)
+		}
+		if err := s.runAdmin(time.Minute, "index audit --delete-orphans %d", report.OrphanCount); err != nil {
+			return err
+		}
+	}
+	s.waitUntilArchived()
+	return nil
+}})
+
+var _ = register(&rarePaths,
+	rarePath{name: "an index node fetches a peer's journal", counter: "smalti_index_fetched_commands_total"},
+	rarePath{name: "an index node copies a checkpoint", logMessage: "copied a checkpoint of the index"},
+)
+
+// deleteUnreadableFiles is the operator's step for files without a holder. It is no remedy, since a campaign rarely reaches it.
+func deleteUnreadableFiles(s *simulation) error {
+	if s.index == nil {
+		return nil
+	}
+	now := harness.GetElapsed()
+	if s.round.severity != disaster || !strings.Contains(fmt.Sprint(checkHealth(s)), "--without-holder") {
+		s.index.unreadableTime = 0
+	} else if s.index.unreadableTime = cmp.Or(s.index.unreadableTime, now); now > s.index.unreadableTime+90*time.Second {
+		return s.runAdmin(time.Minute, "index delete-unreadable --yes")
+	}
+	return nil
+}
+
+func callIndex[Request, Response any](s *simulation, procedure rpc.Procedure[Request, Response], request *Request) (response *Response, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	called := s.goClient.MetadataNodes().Pool().Client(drawElement(s, indexAddresses))
+	s.runUnlocked(func() { response, err = procedure.Call(ctx, called, request) })
+	return response, err
+}
+
+// findRestorePoint returns the first line of "smalti admin index restore-points".
+func (s *simulation) findRestorePoint() (point archive.Point, err error) {
+	var catalog archive.Catalog
+	s.runUnlocked(func() {
+		catalog, err = archive.LoadCatalog(context.Background(), clusterfiles.NewArchiveStorage(s.goClient))
+	})
+	for _, history := range catalog {
+		if last := history.Summarize(); last.Sequence > 0 {
+			point = last.Point
+		}
+	}
+	return point, err
+}
+
+// waitUntilArchived writes an object, since the archive omits the last reports of the clocks.
+func (s *simulation) waitUntilArchived() {
+	var current *schema.QueryResult
+	s.waitUntilResolved(func() (err error) {
+		if current, err = callIndex(s, indexrpc.Query, &schema.Query{Kind: &schema.Query_GetState{GetState: new(schema.GetState)}}); err != nil {
+			return err
+		}
+		if reply := s.sendS3(http.MethodPut, "marker", nil, nil); !reply.isSuccess() {
+			return errors.New(reply.String())
+		}
+		return nil
+	})
+	s.waitUntilResolved(func() error {
+		point, err := s.findRestorePoint()
+		if err == nil && (point.HistoryID != current.State.HistoryId || point.Sequence < current.Sequence) {
+			return fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence)
+		}
+		return err
+	})
+}

@@ -1,0 +1,216 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+const (
+	publicCollection, privateCollection = "public", "private"
+	expiryTolerance                     = 10 * time.Second
+	// clockStepEffect is how long after a wrong clock a volume may still give out keys with a late expiry.
+	clockStepEffect    = 90 * time.Second
+	maxClassFileCount  = 40
+	simulatedTokenLife = 10 * 365 * 24 * time.Hour // Beyond every clock step.
+)
+
+// collectionSet is what the application knows of collections.
+type collectionSet struct {
+	isCreating, isCreated bool
+	files                 []*classFile
+	// replacementTime is when the last acknowledged replacement of the read key began.
+	replacementTime time.Duration
+	// wrongClockTimes has the last time at which the clock of each machine was known to be wrong.
+	wrongClockTimes map[*machine]time.Duration
+	// wrongMajorityTime is the last time at which that held for a majority of the metadata nodes.
+	wrongMajorityTime time.Duration
+}
+
+// classFile is a saved file that is private or expires.
+type classFile struct {
+	id, content, token                    string
+	isPrivate, isGone, mayBeLost          bool
+	ttl, startTime, savedTime, issuedTime time.Duration
+}
+
+// hasCollections creates the collections in one seed of two, once the cluster is finalized.
+func (s *simulation) hasCollections() bool {
+	c := &s.collections
+	if !c.isCreated && !c.isCreating && rand.New(rand.NewPCG(s.seed, 4)).IntN(2) == 0 {
+		c.isCreating = true
+		c.isCreated = s.runAdmin(10*time.Second, "collection create %s", publicCollection) == nil &&
+			s.runAdmin(10*time.Second, "collection create %s --private", privateCollection) == nil
+		if !c.isCreated {
+			s.sleep(5 * time.Second)
+		}
+		c.isCreating = false
+	}
+	return c.isCreated
+}
+
+// drawUploader puts some of the files that all invariants check into a collection.
+func (s *simulation) drawUploader() *client.Client {
+	if s.collections.isCreated && s.drawOneIn(3) {
+		return s.goClient.WithCollection(publicCollection)
+	}
+	return s.goClient
+}
+
+// recordWrongClocks is called before and after each clock step, and before each check.
+func (s *simulation) recordWrongClocks() {
+	c, now, wrongCount := &s.collections, harness.GetElapsed(), 0
+	if c.wrongClockTimes == nil {
+		c.wrongClockTimes = map[*machine]time.Duration{}
+	}
+	for _, m := range s.machines {
+		if m.clockOffset != 0 {
+			c.wrongClockTimes[m] = now
+		}
+		// The readings of one round of calls may be a second apart.
+		if last, found := c.wrongClockTimes[m]; found && now-last < time.Second && m.role == metadataRole {
+			wrongCount++
+		}
+	}
+	if wrongCount > len(s.metadataAddresses)/2 {
+		c.wrongMajorityTime = now
+	}
+}
+
+var _ = register(&operations,
+	operation{name: "upload a private or expiring file", weight: 1, run: func(s *simulation) bool { return s.hasCollections() && s.uploadClassFile() }},
+	operation{name: "read a private or expiring file", weight: 2, run: func(s *simulation) bool {
+		return len(s.collections.files) > 0 && s.readClassFile(drawElement(s, s.collections.files)).isSuccess()
+	}},
+)
+
+var _ = register(&faults, fault{name: "replace a read key", severity: tolerated, inject: func(s *simulation, _ *machine) bool {
+	startTime := harness.GetElapsed()
+	if !s.hasCollections() || s.runAdmin(15*time.Second, "collection key %s --replace", privateCollection) != nil {
+		return false
+	}
+	s.collections.replacementTime = max(s.collections.replacementTime, startTime)
+	return true
+}})
+
+var _ = register(&invariants, invariant{name: "Expired", checkConverged: func(s *simulation) error {
+	var failures []error
+	for _, f := range slices.Clone(s.collections.files) {
+		if f.mayBeLost = f.mayBeLost || s.hasAcceptedLoss(); f.isOverdue(harness.GetElapsed()) && !f.isGone && s.readClassFile(f).isSuccess() {
+			failures = append(failures, fmt.Errorf("file %s outlives its ttl of %v", f.id, f.ttl))
+		}
+	}
+	return errors.Join(failures...)
+}})
+
+func (s *simulation) hasAcceptedLoss() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.round.appliedRemedies)), func(name string) bool { return strings.Contains(name, "loss") })
+}
+
+func (f *classFile) isOverdue(now time.Duration) bool {
+	return f.ttl != 0 && now > f.savedTime+f.ttl+expiryTolerance
+}
+
+// recordClassAnswer passes only failures to the invariants, which know no classFile.
+func (s *simulation) recordClassAnswer(a *answer) *answer {
+	if a.status == 0 || a.status >= http.StatusInternalServerError {
+		return s.recordAnswer(a)
+	}
+	fmt.Fprintln(s.trace, a)
+	s.monitor.addCount(fmt.Sprintf("answer: %s of a private or expiring file %d", a.kind, a.status))
+	return a
+}
+
+func (s *simulation) uploadClassFile() bool {
+	f := &classFile{isPrivate: s.drawOneIn(2), content: fmt.Sprintf("class file %016x", s.random.Uint64()), startTime: harness.GetElapsed()}
+	store := s.goClient.WithCollection(privateCollection)
+	if !f.isPrivate {
+		f.ttl = drawElement(s, []time.Duration{3 * time.Second, 40 * time.Second})
+		store = s.goClient.WithTTL(f.ttl)
+	}
+	a := newAnswer(uploadRequest, goClientRoute, nil)
+	s.callGoClient(a, http.StatusCreated, func(ctx context.Context) error {
+		info, err := store.Upload(ctx, strings.NewReader(f.content), client.Attributes{})
+		f.id = info.ID
+		return err
+	})
+	if f.savedTime = harness.GetElapsed(); s.recordClassAnswer(a).isSuccess() {
+		files := s.collections.files
+		s.collections.files = append(files[max(0, len(files)-maxClassFileCount):], f)
+	}
+	return a.isSuccess()
+}
+
+// drawReadToken returns none, that of another file, the file's earlier one, or a new one.
+func (s *simulation) drawReadToken(f *classFile) (token string, isValid bool) {
+	switch other := drawElement(s, s.collections.files); {
+	case !f.isPrivate:
+		return "", true
+	case s.drawOneIn(3) && other != f:
+		return other.token, false
+	case f.token == "" || s.drawOneIn(3):
+		a := newAnswer(lookupRequest, goClientRoute, nil)
+		s.callGoClient(a, http.StatusOK, func(ctx context.Context) (err error) {
+			token, err = s.goClient.IssueReadToken(ctx, f.id, simulatedTokenLife)
+			return err
+		})
+		if s.recordClassAnswer(a).isSuccess() {
+			f.token, f.issuedTime = token, harness.GetElapsed()
+		}
+	}
+	// A replacement is on two volume servers when it is acknowledged, and a disaster may lose two.
+	return f.token, f.token != "" && (f.issuedTime >= s.collections.replacementTime || s.maxSeverity == disaster)
+}
+
+func (s *simulation) readClassFile(f *classFile) *answer {
+	token, isValid := s.drawReadToken(f)
+	a, wasGone := newAnswer(readRequest, s.drawRoute(new(file)), nil), f.isGone
+	var data []byte
+	if a.route == goClientRoute {
+		s.callGoClient(a, http.StatusOK, func(ctx context.Context) error {
+			download, err := s.goClient.WithReadToken(token).Get(ctx, f.id)
+			if err == nil {
+				data, err = io.ReadAll(download)
+				err = errors.Join(err, download.Close())
+			}
+			return err
+		})
+	} else {
+		data = s.sendHTTP(a, http.MethodGet, f.id+"?jwt="+token, nil)
+	}
+	s.recordClassAnswer(a)
+	violation := s.findExpiryViolation(f, a, wasGone)
+	if a.isSuccess() && (!isValid || string(data) != f.content) {
+		violation = "a file is served without a valid token, or with other content"
+	}
+	if violation != "" {
+		s.failf("Collections: %s: %+v: %v", violation, *f, a)
+	}
+	f.isGone = f.isGone || a.status == http.StatusNotFound
+	return a
+}
+
+func (s *simulation) findExpiryViolation(f *classFile, a *answer, wasGone bool) string {
+	s.recordWrongClocks()
+	c := &s.collections
+	hadWrongClock := slices.ContainsFunc(slices.Collect(maps.Values(c.wrongClockTimes)), func(last time.Duration) bool { return last > f.startTime-clockStepEffect })
+	switch isEarly := f.ttl == 0 || harness.GetElapsed() < f.startTime+f.ttl && c.wrongMajorityTime < f.startTime-time.Second; {
+	case a.status == http.StatusNotFound && isEarly && !f.mayBeLost && !s.hasAcceptedLoss():
+		return "a file is gone before its time"
+	case a.isSuccess() && wasGone:
+		return "an expired file is served again"
+	case a.isSuccess() && f.isOverdue(a.startTime) && !hadWrongClock && s.maxSeverity != disaster:
+		return "a file is served after its time"
+	}
+	return ""
+}
