@@ -40,8 +40,14 @@ func testImportedExpiry(t *testing.T, s *site) {
 	s.runImport(t, 0, b.directory)
 	s.requireFiles(t, map[string]string{permanent: "permanent", lasting: "lasting", renewed: "new"})
 
-	putExpiring(3, "overwritten")
-	require.Contains(t, s.runImport(t, cli.ExitRefused, a.directory).refusals[0].Cause, "after the cutover")
+	// After the cutover it is refused, whether or not the imported copy has expired, until the source deletes it.
+	for _, key := range []uint64{3, 4} {
+		putExpiring(key, "overwritten")
+		require.Contains(t, s.runImport(t, cli.ExitRefused, a.directory).refusals[0].Cause, "after the cutover")
+		require.Len(t, s.runImport(t, cli.ExitRefused, a.directory).refusals, 1)
+		a.Delete(key)
+		s.runImport(t, 0, a.directory)
+	}
 }
 
 func testImportedCollections(t *testing.T, s *site) {

@@ -98,7 +98,12 @@ func testRefusals(t *testing.T, s *site) {
 	}
 	s.requireFiles(t, map[string]string{"6,31dddddddd": unavailable, "6,32dddddddd": unavailable})
 	s.runImport(t, cli.ExitRefused, fixtures+"refused", "--switch")
-	s.requireFiles(t, map[string]string{"6,31dddddddd": "kept\n", "6,33dddddddd": notFound})
+	// SeaweedFS saved this file with a TTL of three years.
+	expiringContent := "expires\n"
+	if time.Since(time.Unix(1799408547, 0)) > 3*365*24*time.Hour {
+		expiringContent = notFound
+	}
+	s.requireFiles(t, map[string]string{"6,31dddddddd": "kept\n", "6,32dddddddd": expiringContent, "6,33dddddddd": notFound})
 
 	a := s.createReplicas(t, 1)[0]
 	expired := a.Put(oldvolume.File{Key: 1, Content: []byte("a"), TTLMinutes: 1, AppendedAt: time.Now().Add(-time.Hour)})

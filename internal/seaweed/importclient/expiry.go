@@ -59,3 +59,12 @@ func (s *Session) supersedesExpiringFile(key uint64, cookie uint32) bool {
 	s.mutex.Unlock()
 	return supersedes && (s.writer.hasExpiry(previous.File) || s.writer.hasExpiry(previous.Superseded))
 }
+
+// MayHaveExpired reports whether an expiry after the cutover may be what has deleted an id. Its tombstone equals that
+// of a client's delete, so the id cannot return. hasTTL stands for the expiry times of an import volume that was dropped.
+func (s *Session) MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool {
+	s.mutex.Lock()
+	isUnrecorded := s.isSwitched && !s.tombstones.recorded[recordedDelete{key, cookie}]
+	s.mutex.Unlock()
+	return isUnrecorded && (hasTTL || s.supersedesExpiringFile(key, cookie))
+}

@@ -66,7 +66,10 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		p.deleteFile(entry.Key, f) // Damage does not produce the size of a delete, so its needle may be unreadable.
 		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
-		return nil
+		if f.isDisputed = f.overwritesHeld() && p.session.MayHaveExpired(f.Key, f.Cookie, f.TTL > 0 && !p.options.DropsTTL); !f.isDisputed {
+			return nil
+		}
+		err = fmt.Errorf("%w; the imported version has since expired or been deleted", importclient.ErrExpiringOverwrite)
 	case err == nil && isDeleteOfOtherID(f.held.stamp, f.version, f.Cookie):
 		err = p.saveUndeletedID(ctx, f)
 	case err == nil:
@@ -83,6 +86,11 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err, isDisputed: f.isDisputed}
 	}
 	return nil
+}
+
+// overwritesHeld reports whether f is a later write than the held version. A vacuum resets the counts, so other content then suffices.
+func (f *file) overwritesHeld() bool {
+	return f.version.hasHigherCounts(f.held.stamp) || f.version.Revision != f.held.Revision && hasOtherContent(f.Needle, f.held.Checksum)
 }
 
 func (f *file) getObservation() observation { return observation{f.version, f.Cookie, true} }

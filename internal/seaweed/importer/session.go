@@ -21,6 +21,7 @@ type session interface {
 	SetProgress(progress []byte)
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
+	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
 	Entries() iter.Seq[importclient.Entry]
 	SetExpectedBytes(byteCount uint64)
 	Save(ctx context.Context, key uint64, cookie uint32, stamp importclient.Stamp, content *io.SectionReader,
@@ -63,6 +64,8 @@ func (s *drySession) SetProgress(progress []byte) { s.progress = progress }
 func (*drySession) IsDeleted(uint64, uint32) bool { return false }
 func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }
+
+func (*drySession) MayHaveExpired(uint64, uint32, bool) bool { return false }
 
 func (s *drySession) Commit(_ context.Context, options importclient.CommitOptions) error {
 	s.progress = options.Progress
