@@ -29,7 +29,9 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		}
 		return err
 	})
-	if !s.index.hasUnauditedRestore && (report.OrphanCount > 0 || report.LostFileCount > 0 && !s.index.mayHaveLostFiles) {
+	// A rebuild saves uncommitted copies, including those of uploads whose claims a restore of the index has lost.
+	mayHaveOrphans := s.index.hasUnauditedRestore || s.index.restorePoint != archive.Point{} && s.round.severity == disaster
+	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.hasUnauditedRestore && !s.index.mayHaveLostFiles {
 		return fmt.Errorf("the audit reports %v", report)
 	}
 	if s.index.hasUnauditedRestore {
@@ -37,6 +39,8 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		for _, name := range report.DamagedObjects {
 			s.sendS3(http.MethodDelete, strings.TrimPrefix(name, bucketName+"/"), nil, nil)
 		}
+	}
+	if mayHaveOrphans {
 		if err := s.runAdmin(time.Minute, "index audit --delete-orphans %d", report.OrphanCount); err != nil {
 			return err
 		}
