@@ -22,4 +22,18 @@
 ## Limits
 
 Both checks before the finalize need this release at the nodes that have the evidence. Until then, each read of an imported file in a rebuilt cluster costs one lookup.
-A drop by 0.2.0 may be on one disk only. If repair replaces that disk, or its loss is declared, before any check has reached it, the fault model's first assumption is broken.
+A drop by 0.2.0 may be on one disk only. The first version let repair replace that disk, and a declaration fence it, before any check had reached it, and called that a breach of the fault model's first assumption.
+That was wrong: the disk may still exist, and this release discarded it. Three options remained:
+
+| Option | Result |
+|---|---|
+| A waiver for every early volume that an earlier release has rebuilt | It would delete the search, but a rolling upgrade of such a cluster would refuse all old files until the finalize |
+| A flag in the volume, which the declaration sets and the waiver clears | A new state in the log, the snapshot, the catalog and the rebuild |
+| Keep the initial replicas until the first declaration, which refuses unless the operator names the volumes | Chosen: it stores nothing. The search now ends at that declaration, since a rebuild raises the cluster version without any check |
+
+A disk that an earlier release has already replaced leaves no evidence. Nor would a waiver for those volumes be complete: 0.2.0 also acknowledged deletes that no disk had synced.
+
+## A setting that no disk had
+
+One seed in 580 showed `admin forward` succeed while no volume disk had the setting. A server whose only disk had failed synced all of its zero disks, and one answer sufficed while the metadata node
+reached at most one server. Collections use the same call, so a rebuild could have lost their privacy. A setting now needs two servers that have a disk, however many are reachable.

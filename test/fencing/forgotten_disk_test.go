@@ -17,6 +17,12 @@ func TestEveryRebuildRemembersAFencedDiskThatRepairHasReplaced(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				id := c.assign()
 				time.Sleep(7 * time.Second)
+				listing, listErr := protocol.ListVolumes.Call(c.t.Context(), c.admin, &protocol.ListVolumesRequest{Server: c.getServerID(servers[0])})
+				require.NoError(c.t, listErr)
+				var initialVolumes []uint32
+				for _, volume := range listing.Volumes {
+					initialVolumes = append(initialVolumes, volume.Id)
+				}
 				backup, outdated := servers[1].copyDisks(), c.powerOff(servers[2])
 				c.expect(http.StatusCreated, http.MethodPut, servers[0], id, savedContent)
 				_, disks := c.powerOffAll()
@@ -34,8 +40,13 @@ func TestEveryRebuildRemembersAFencedDiskThatRepairHasReplaced(t *testing.T) {
 					return
 				}
 				c.declareLoss()
-				_, err := protocol.AcceptLoss.Call(c.t.Context(), c.admin, &protocol.AcceptLossRequest{Volumes: c.metadata[0].ListWaitingVolumes()["incomplete"], IsConfirmed: true})
+				// The lost disk had a replica of every volume of the first log, and of no other.
+				waiting := c.metadata[0].ListWaitingVolumes()
+				require.Len(c.t, waiting, 1)
+				require.ElementsMatch(c.t, initialVolumes, waiting["incomplete"])
+				_, err := protocol.AcceptLoss.Call(c.t.Context(), c.admin, &protocol.AcceptLossRequest{Volumes: initialVolumes, IsConfirmed: true})
 				require.NoError(c.t, err)
+				c.waitForOnlyStatus(http.StatusNotFound, id)
 				time.Sleep(7 * time.Second) // The disks store the server list.
 				c.wipeMetadataNodes(0, 1, 2)
 				plan := c.planRecovery(new(protocol.PlanRecoveryRequest))

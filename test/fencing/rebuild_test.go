@@ -24,8 +24,10 @@ func TestRecoveryKeepsImportSettingsThatChangedNoVolume(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		request := &protocol.ConfigureImportsRequest{EndReserved: new(uint32(1000)), SetsOldMasters: true, OldMasters: []string{"http://old"}}
-		expected, err := protocol.ConfigureImports.Call(ctx, c.admin, request)
-		require.NoError(c.t, err)
+		_, err := protocol.ConfigureImports.Call(ctx, c.admin, request)
+		require.ErrorContains(c.t, err, "the settings are in effect", "one server is no quorum")
+		expected := c.lookUpFirstNeedle(999).Settings
+		require.Equal(c.t, request.OldMasters, expected.OldMasters)
 		time.Sleep(time.Second)
 		present, disks := c.powerOffAll()
 		c.wipeMetadataNodes(0, 1, 2)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -56,4 +57,17 @@ func (x *LossPlan) CheckReturningServers(namedAddresses []string) error {
 	}
 	return rpc.Errorf(rpc.Conflict, "nothing was changed, since some disks have not been seen absent for repair-grace-period, and their servers may only be restarting. "+
 		"Wait for them or, if they are lost, run: smalti admin recover --declare-loss --yes --absent %s", strings.Join(slices.Compact(addresses), ","))
+}
+
+// CheckKeptVolumes fails with Conflict unless keptVolumes includes x.PossiblyDroppedVolumes.
+func (x *LossPlan) CheckKeptVolumes(keptVolumes []uint32) error {
+	if !slices.ContainsFunc(x.PossiblyDroppedVolumes, func(id uint32) bool { return !slices.Contains(keptVolumes, id) }) {
+		return nil
+	}
+	var ids []string
+	for _, id := range x.PossiblyDroppedVolumes {
+		ids = append(ids, fmt.Sprint(id))
+	}
+	return rpc.Errorf(rpc.Conflict, "nothing was changed, since only the absent disks may have recorded that release 0.2.0 dropped these volumes. Start their servers. "+
+		"If they are lost, repeat your application's deletes in the volumes, and serve the other files by adding: --keep-volumes %s", strings.Join(ids, ","))
 }

@@ -83,8 +83,10 @@ type LossPlan struct {
 	RaisesVersion bool `protobuf:"varint,6,opt,name=raises_version,json=raisesVersion,proto3" json:"raises_version,omitempty"`
 	// The running servers, and the directories of others, that are out of service and are not in disks. Their disks are given up too.
 	UnregisteredLocations []string `protobuf:"bytes,7,rep,name=unregistered_locations,json=unregisteredLocations,proto3" json:"unregistered_locations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The volumes, ascending, whose drop by release 0.2.0 only an absent disk may have recorded.
+	PossiblyDroppedVolumes []uint32 `protobuf:"varint,8,rep,packed,name=possibly_dropped_volumes,json=possiblyDroppedVolumes,proto3" json:"possibly_dropped_volumes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LossPlan) Reset() {
@@ -162,6 +164,13 @@ func (x *LossPlan) GetRaisesVersion() bool {
 func (x *LossPlan) GetUnregisteredLocations() []string {
 	if x != nil {
 		return x.UnregisteredLocations
+	}
+	return nil
+}
+
+func (x *LossPlan) GetPossiblyDroppedVolumes() []uint32 {
+	if x != nil {
+		return x.PossiblyDroppedVolumes
 	}
 	return nil
 }
@@ -250,6 +259,8 @@ type ApplyLossRequest struct {
 	Plan  *PlanLossRequest       `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The call fails unless these are the disks of the plan, ascending.
 	ExpectedDisks []uint64 `protobuf:"fixed64,2,rep,packed,name=expected_disks,json=expectedDisks,proto3" json:"expected_disks,omitempty"`
+	// The call fails unless these include LossPlan.possibly_dropped_volumes.
+	KeptVolumes   []uint32 `protobuf:"varint,3,rep,packed,name=kept_volumes,json=keptVolumes,proto3" json:"kept_volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +305,13 @@ func (x *ApplyLossRequest) GetPlan() *PlanLossRequest {
 func (x *ApplyLossRequest) GetExpectedDisks() []uint64 {
 	if x != nil {
 		return x.ExpectedDisks
+	}
+	return nil
+}
+
+func (x *ApplyLossRequest) GetKeptVolumes() []uint32 {
+	if x != nil {
+		return x.KeptVolumes
 	}
 	return nil
 }
@@ -418,7 +436,7 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/protocol/loss.proto\x12\x0fsmalti.protocol\"8\n" +
 	"\x0fPlanLossRequest\x12%\n" +
-	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\xd8\x02\n" +
+	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\x92\x03\n" +
 	"\bLossPlan\x121\n" +
 	"\x05disks\x18\x01 \x03(\v2\x1b.smalti.protocol.AbsentDiskR\x05disks\x120\n" +
 	"\x14surviving_disk_count\x18\x02 \x01(\rR\x12survivingDiskCount\x124\n" +
@@ -426,7 +444,8 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\flost_volumes\x18\x04 \x03(\rR\vlostVolumes\x120\n" +
 	"\x14unknown_volume_count\x18\x05 \x01(\x04R\x12unknownVolumeCount\x12%\n" +
 	"\x0eraises_version\x18\x06 \x01(\bR\rraisesVersion\x125\n" +
-	"\x16unregistered_locations\x18\a \x03(\tR\x15unregisteredLocations\"\x92\x01\n" +
+	"\x16unregistered_locations\x18\a \x03(\tR\x15unregisteredLocations\x128\n" +
+	"\x18possibly_dropped_volumes\x18\b \x03(\rR\x16possiblyDroppedVolumes\"\x92\x01\n" +
 	"\n" +
 	"AbsentDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x18\n" +
@@ -434,10 +453,11 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x05 \x01(\bR\tmayReturn\"o\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturn\"\x92\x01\n" +
 	"\x10ApplyLossRequest\x124\n" +
 	"\x04plan\x18\x01 \x01(\v2 .smalti.protocol.PlanLossRequestR\x04plan\x12%\n" +
-	"\x0eexpected_disks\x18\x02 \x03(\x06R\rexpectedDisks\"\x94\x01\n" +
+	"\x0eexpected_disks\x18\x02 \x03(\x06R\rexpectedDisks\x12!\n" +
+	"\fkept_volumes\x18\x03 \x03(\rR\vkeptVolumes\"\x94\x01\n" +
 	"\x17PersistLossEpochRequest\x12\x1d\n" +
 	"\n" +
 	"loss_epoch\x18\x01 \x01(\x04R\tlossEpoch\x12$\n" +

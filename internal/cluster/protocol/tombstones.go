@@ -23,7 +23,7 @@ var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove"
 // HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, are a delete quorum of v.
 // A voter that has dropped the volume names no replica, so voterCount counts the successes at addresses for which HasWitnessAt holds.
 func (v *Volume) HasDeleteQuorum(voterCount int, replicaIDs []uint32) bool {
-	return voterCount >= replicaset.Quorum ||
+	return replicaset.IsVoterMajority(voterCount) ||
 		v.ReplicaSet().HasDeleteQuorum(func(index int) bool { return slices.Contains(replicaIDs, v.Replicas[index].Id) })
 }
 

@@ -246,6 +246,8 @@ type PersistCatalogsRequest struct {
 	ImportRevision uint64 `protobuf:"varint,2,opt,name=import_revision,json=importRevision,proto3" json:"import_revision,omitempty"`
 	// The stored position must be from after the finalize of a migration.
 	IsMigrated bool `protobuf:"varint,3,opt,name=is_migrated,json=isMigrated,proto3" json:"is_migrated,omitempty"`
+	// A server without a disk in service fails the call. Otherwise it succeeds, and stores nothing.
+	RequiresDisk bool `protobuf:"varint,4,opt,name=requires_disk,json=requiresDisk,proto3" json:"requires_disk,omitempty"`
 	// The highest Collection.revision.
 	CollectionRevision uint64 `protobuf:"varint,50,opt,name=collection_revision,json=collectionRevision,proto3" json:"collection_revision,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -303,6 +305,13 @@ func (x *PersistCatalogsRequest) GetIsMigrated() bool {
 	return false
 }
 
+func (x *PersistCatalogsRequest) GetRequiresDisk() bool {
+	if x != nil {
+		return x.RequiresDisk
+	}
+	return false
+}
+
 func (x *PersistCatalogsRequest) GetCollectionRevision() uint64 {
 	if x != nil {
 		return x.CollectionRevision
@@ -326,12 +335,13 @@ const file_internal_cluster_protocol_version_proto_rawDesc = "" +
 	"\x1aPersistEarlyDeletesRequest\x12\x14\n" +
 	"\x05disks\x18\x01 \x03(\x06R\x05disks\"O\n" +
 	"\x1bPersistEarlyDeletesResponse\x120\n" +
-	"\x14pending_volume_count\x18\x01 \x01(\x04R\x12pendingVolumeCount\"\xbc\x01\n" +
+	"\x14pending_volume_count\x18\x01 \x01(\x04R\x12pendingVolumeCount\"\xe1\x01\n" +
 	"\x16PersistCatalogsRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fimport_revision\x18\x02 \x01(\x04R\x0eimportRevision\x12\x1f\n" +
 	"\vis_migrated\x18\x03 \x01(\bR\n" +
-	"isMigrated\x12/\n" +
+	"isMigrated\x12#\n" +
+	"\rrequires_disk\x18\x04 \x01(\bR\frequiresDisk\x12/\n" +
 	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevisionB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (

@@ -240,6 +240,16 @@ func (m *PersistCatalogsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.RequiresDisk {
+		i--
+		if m.RequiresDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsMigrated {
 		i--
 		if m.IsMigrated {
@@ -341,6 +351,9 @@ func (m *PersistCatalogsRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportRevision))
 	}
 	if m.IsMigrated {
+		n += 2
+	}
+	if m.RequiresDisk {
 		n += 2
 	}
 	if m.CollectionRevision != 0 {
@@ -840,6 +853,26 @@ func (m *PersistCatalogsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresDisk = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CollectionRevision", wireType)
@@ -1375,6 +1408,26 @@ func (m *PersistCatalogsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresDisk = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CollectionRevision", wireType)

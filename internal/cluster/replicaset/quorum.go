@@ -12,8 +12,13 @@ func (s Set[R]) HasDeleteQuorum(hasSynced Predicate) bool {
 	return chainCount >= Quorum && s.CountVoters(hasSynced) > 0
 }
 
+// IsVoterMajority reports whether any two sets of voterCount voters intersect.
+func IsVoterMajority(voterCount int) bool { return voterCount >= Quorum }
+
 // HasVoterMajority reports whether isCounted holds for Quorum voters.
-func (s Set[R]) HasVoterMajority(isCounted Predicate) bool { return s.CountVoters(isCounted) >= Quorum }
+func (s Set[R]) HasVoterMajority(isCounted Predicate) bool {
+	return IsVoterMajority(s.CountVoters(isCounted))
+}
 
 // HasDropQuorum reports whether the replicas that have synced all tombstones permit the drop of the
 // volume, after which every delete is acknowledged. No learner counts: its move may not be recorded.
@@ -33,6 +38,12 @@ func (s Set[R]) HasConfirmationQuorum(hasConfirmed Predicate) bool {
 // HasCopyQuorum reports whether copyCount intact copies of a saved file permit the removal of another one.
 func HasCopyQuorum(copyCount int) bool { return copyCount >= Quorum }
 
+// CanRollBackMove reports whether copyCount other replicas with all of a learner's files permit its removal. One suffices
+// if blocksCopy is set: the learner is empty, lost, full or shadowed, and only its removal lets another disk take a copy.
+func CanRollBackMove(copyCount int, blocksCopy bool) bool {
+	return HasCopyQuorum(copyCount) || blocksCopy && copyCount > 0
+}
+
 // CanCompleteMove reports whether the source of the learner at learnerIndex may be removed. It counts
 // copies, not chains: each intact replica has every live file on a disk of its own, whatever its role.
 func (s Set[R]) CanCompleteMove(learnerIndex int, isIntact Predicate) bool {
@@ -48,3 +59,9 @@ func (s Set[R]) CanCompleteMove(learnerIndex int, isIntact Predicate) bool {
 	}
 	return HasCopyQuorum(copyCount)
 }
+
+// CanHideRequest reports whether absentCount replicas or servers may include all that synced an acknowledged request.
+func CanHideRequest(absentCount int) bool { return absentCount >= Quorum }
+
+// GetSettingsQuorum returns how many of the cluster's serverCount volume servers must sync a setting before its acknowledgement.
+func GetSettingsQuorum(serverCount int) int { return min(Quorum, serverCount) }

@@ -12,7 +12,7 @@ import (
 )
 
 // declareLoss is "smalti admin recover --declare-loss".
-func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absentServers []string) error {
+func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absentServers []string, keptVolumes []uint32) error {
 	request := &protocol.PlanLossRequest{AbsentServers: absentServers}
 	plan, err := callProcedure(ctx, s.session, protocol.PlanLoss, request)
 	if err != nil {
@@ -29,10 +29,10 @@ func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absent
 	}
 	if !isConfirmed {
 		// An exit status of 0 would tell a script that the loss is declared.
-		return cmp.Or(plan.CheckReturningServers(absentServers), errors.New("nothing was changed. Add --yes to declare this loss, which cannot be undone"))
+		return cmp.Or(plan.CheckReturningServers(absentServers), plan.CheckKeptVolumes(keptVolumes), errors.New("nothing was changed. Add --yes to declare this loss, which cannot be undone"))
 	}
 	// The call has no timeout, since the node bounds each step.
-	apply := &protocol.ApplyLossRequest{Plan: request, ExpectedDisks: plan.ListDiskIDs()}
+	apply := &protocol.ApplyLossRequest{Plan: request, ExpectedDisks: plan.ListDiskIDs(), KeptVolumes: keptVolumes}
 	if _, err := protocol.ApplyLoss.Call(ctx, s.pool.Client(s.addresses[s.current]), apply); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type recoverCommand struct {
 	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk."`
 	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one, and --declare-loss none that may be restarting."`
 	DeclareLoss bool     `env:"-" help:"Rebuild nothing. List the disks that are not in service and, with --yes, give them up permanently."`
+	KeepVolumes []uint32 `env:"-" placeholder:"VOLUME" help:"With --declare-loss: serve these volumes, although release 0.2.0 may have dropped them. The refusal lists them."`
 }
 
 func (*recoverCommand) Help() string {
@@ -45,7 +46,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		request.AbsentServers = append(request.AbsentServers, addresses...)
 	}
 	if c.DeclareLoss {
-		return s.declareLoss(ctx, c.Yes, request.AbsentServers)
+		return s.declareLoss(ctx, c.Yes, request.AbsentServers, c.KeepVolumes)
 	}
 	if c.Inventory != "" {
 		var err error

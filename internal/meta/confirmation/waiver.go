@@ -90,7 +90,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 			change.WaivedReplicas = append(change.WaivedReplicas, replica.ID)
 		}
 	}
-	change.IsMapLost = len(change.WaivedReplicas) > 0 && len(waiver.LostReplicas) >= replicaset.Quorum && state.HasMapWithoutHolder(status.Volume)
+	change.IsMapLost = len(change.WaivedReplicas) > 0 && replicaset.CanHideRequest(len(waiver.LostReplicas)) && state.HasMapWithoutHolder(status.Volume)
 	canConfirm := s.canConfirm(status.Volume)
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
 	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0

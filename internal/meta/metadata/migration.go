@@ -37,3 +37,9 @@ func (s *State) GetMigrationPhase() MigrationPhase {
 	}
 	return MigrationComplete
 }
+
+// MayHaveMissedDrop reports whether the rebuild of volume may have lacked the only initial voter that recorded its drop by release 0.2.0.
+// Such a voter leaves only by an operator's decision, until the first declaration of loss has checked it.
+func (s *State) MayHaveMissedDrop(volume *Volume) bool {
+	return volume.IsRebuilt() && volume.Format < version.Cluster3 && s.GetMinLossEpoch() == 0
+}

@@ -21,22 +21,21 @@ func (s *Server) listReachableServers() []*metadata.Server {
 	return slices.DeleteFunc(slices.Clone(s.state.Servers()), func(server *metadata.Server) bool { return !s.liveness.IsReachable(server.ID) })
 }
 
-// persistSettings returns once two volume servers have the settings, or one if no other is reachable.
-// A recovery takes the newest settings of any server.
+// persistSettings returns once disks of two volume servers have the settings, so a rebuild without one server keeps them.
+// A rebuild takes the newest settings of any server.
 func (s *Server) persistSettings(ctx context.Context) error {
 	servers := s.state.Servers()
-	requiredCount := min(replicaset.Quorum, len(servers), max(len(s.listReachableServers()), 1))
-	if err := s.persistCatalogs(ctx, servers, requiredCount); err != nil {
+	if err := s.persistCatalogs(ctx, servers, replicaset.GetSettingsQuorum(len(servers)), true); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the settings are in effect, but a recovery may undo them; repeat the command, since %v", err)
 	}
 	return nil
 }
 
 // persistCatalogs returns nil once requiredCount of servers have stored the current cluster version, import settings and collections.
-func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int) error {
+func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int, requiresDisk bool) error {
 	request := &protocol.PersistCatalogsRequest{
 		ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision(),
-		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete, CollectionRevision: s.state.Collections().Revision(),
+		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete, CollectionRevision: s.state.Collections().Revision(), RequiresDisk: requiresDisk,
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -65,7 +65,7 @@ func (s *Server) raiseClusterVersion(ctx context.Context, servers []*metadata.Se
 
 // persistClusterVersion returns once a recovery can use the disks of servers. With the code Conflict, the caller tries no other node.
 func (s *Server) persistClusterVersion(ctx context.Context, servers []*metadata.Server) error {
-	if err := s.persistCatalogs(ctx, servers, len(servers)); err != nil {
+	if err := s.persistCatalogs(ctx, servers, len(servers), false); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the cluster version is %d, so do not roll back; but repeat the command, since %v", s.state.ClusterVersion(), err)
 	}
 	return nil

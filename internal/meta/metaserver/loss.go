@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -47,15 +48,20 @@ func (s *Server) serveApplyLoss(ctx context.Context, request *protocol.ApplyLoss
 	if err := plan.summary.CheckReturningServers(request.Plan.GetAbsentServers()); err != nil {
 		return nil, err
 	}
+	if err := plan.summary.CheckKeptVolumes(request.KeptVolumes); err != nil {
+		return nil, err
+	}
+	if plan.summary.RaisesVersion || slices.ContainsFunc(s.state.ListVolumes(0, math.MaxInt), s.state.MayHaveMissedDrop) {
+		if err := s.checkAnonymousDrops(ctx, plan.survivors); err != nil {
+			return nil, err
+		}
+	}
 	return new(protocol.Empty), s.applyLoss(ctx, plan)
 }
 
 // applyLoss fails with the code Conflict, so that the caller tries no other node.
 func (s *Server) applyLoss(ctx context.Context, plan lossPlan) error {
 	if plan.summary.RaisesVersion {
-		if err := s.checkAnonymousDrops(ctx, plan.survivors); err != nil {
-			return err
-		}
 		if err := s.raiseClusterVersion(ctx, plan.survivors, plan.checkedIndex); err != nil {
 			return err
 		}

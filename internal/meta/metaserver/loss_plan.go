@@ -11,6 +11,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -91,11 +92,16 @@ func (s *Server) addAbsentDisk(plan *lossPlan, server *metadata.Server, disk met
 func (s *Server) assessVolumes(summary *protocol.LossPlan) {
 	absentIDs := summary.ListDiskIDs()
 	for _, volume := range s.state.ListVolumes(0, math.MaxInt) {
-		survivorCount := 0
+		survivorCount, losesInitialVoter := 0, false
 		for _, replica := range volume.Replicas {
-			if _, isAbsent := slices.BinarySearch(absentIDs, replica.Disk); replica.IsVoter() && !isAbsent && !s.state.IsDiskLost(replica.Server, replica.Disk) {
+			_, isAbsent := slices.BinarySearch(absentIDs, replica.Disk)
+			if replica.IsVoter() && !isAbsent && !s.state.IsDiskLost(replica.Server, replica.Disk) {
 				survivorCount++
 			}
+			losesInitialVoter = losesInitialVoter || isAbsent && replicaset.IsInitial(replica.ID)
+		}
+		if losesInitialVoter && s.state.MayHaveMissedDrop(volume) {
+			summary.PossiblyDroppedVolumes = append(summary.PossiblyDroppedVolumes, volume.ID)
 		}
 		switch survivorCount {
 		case 0:

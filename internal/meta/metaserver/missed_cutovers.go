@@ -82,5 +82,5 @@ func (s *Server) askForMissedCutovers(ctx context.Context) bool {
 			return true
 		}
 	}
-	return silentCount >= replicaset.Quorum
+	return replicaset.CanHideRequest(silentCount)
 }

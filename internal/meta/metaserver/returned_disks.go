@@ -12,7 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// checkAnonymousDrops precedes the end of an upgrade. Volume servers keep such drops of other disks only in memory.
+// checkAnonymousDrops precedes the finalize and the first declaration of loss, which ends the search for such drops. Volume servers keep those of other disks only in memory.
 func (s *Server) checkAnonymousDrops(ctx context.Context, servers []*metadata.Server) error {
 	err := s.checkReturnedDisks(ctx, servers, protocol.CheckAnonymousDrops)
 	if err != nil && s.state.GetMigrationPhase() != metadata.MigrationComplete {

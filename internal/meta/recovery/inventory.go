@@ -35,7 +35,7 @@ func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absen
 	case len(request.Inventory) == 0:
 		err = fmt.Errorf("these volume servers are absent or lack a disk: %s. The present disks may not know of further ones. "+
 			"Start them, or add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line", list)
-	case len(absent) >= replicaset.Quorum && len(subtractAddresses(absent, request.AbsentServers)) > 0:
+	case replicaset.CanHideRequest(len(absent)) && len(subtractAddresses(absent, request.AbsentServers)) > 0:
 		err = fmt.Errorf("%d volume servers are absent or lack a disk, and may be the only ones with a saved file or a delete. "+
 			"Start them, or accept that risk with --absent %s", len(absent), strings.Join(absent, ","))
 	}

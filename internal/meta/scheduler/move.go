@@ -193,6 +193,14 @@ func (v *volumePlanner) getMoveSize() uint64 {
 // startMove adds the change that replaces source by a replica on the best of
 // candidates. isAcceptable, unless nil, restricts them further.
 func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
+	if replicaset.IsInitial(source.ID) && v.state.MayHaveMissedDrop(v.Volume) {
+		return false
+	}
+	return v.startRequestedMove(source, candidates, isAcceptable)
+}
+
+// startRequestedMove is startMove for a replica that an operator has named.
+func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
 	sizeBytes, sourceDisk := v.getMoveSize(), v.getDisk(source)
 	if !v.unlimited && !v.admitsReads(sourceDisk, sizeBytes) {
 		return false
@@ -265,7 +273,7 @@ func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.Replica
 	if v.ReplicaSet().IsMoving(source) {
 		return nil, fmt.Errorf("replica %d of volume %d is already being moved", source.ID, v.ID)
 	}
-	if v.startMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {
+	if v.startRequestedMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {
 		return v.Changes[0], nil
 	}
 	peers := v.listPeerDisks(source)

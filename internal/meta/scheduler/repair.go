@@ -24,13 +24,13 @@ func (v *volumePlanner) awaitsReturn(replica metadata.ReplicaPlacement) bool {
 			copyCount++
 		}
 	}
-	return copyCount >= replicaset.Quorum
+	return replicaset.HasCopyQuorum(copyCount)
 }
 
 // startRepair starts the replacement of source. Only a drain, or a volume without a spare copy, may take the space for uploads.
 func (v *volumePlanner) startRepair(source metadata.ReplicaPlacement) (started bool) {
 	sizeBytes := v.getMoveSize()
-	keepsReserve := v.getMoveSummary().isSpaceScarce && !v.getDisk(source).Draining && v.CountAvailableReplicas(v.Volume) >= replicaset.Quorum
+	keepsReserve := v.getMoveSummary().isSpaceScarce && !v.getDisk(source).Draining && replicaset.HasCopyQuorum(v.CountAvailableReplicas(v.Volume))
 	return v.startMove(source, v.disks, func(d *disk) bool {
 		return !v.unidentifiedServers[d.server.ID] && (!keepsReserve || d.canTakeMove(sizeBytes+d.CapacityBytes/uploadReserveDivisor))
 	})

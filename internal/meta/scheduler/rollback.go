@@ -8,7 +8,6 @@ import (
 )
 
 // canRollBack reports whether enough other replicas have every file that the target of a move may have.
-// One suffices if the target is empty, lost or full, since only its rollback lets another disk take a copy.
 func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	target := v.Replicas[targetIndex]
 	d := v.getDisk(target)
@@ -19,11 +18,8 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	}
 	isEmpty := v.Statuses[targetIndex].FileCount == 0 && v.state.CountUnheldFiles(v.ID, target.ID) >= int(v.LiveCount)
 	isLost := d.health == Dead || d.Missing && d.needsReplacement
-	requiredCount := replicaset.Quorum
-	if isEmpty || isLost || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID) {
-		requiredCount = 1
-	}
-	if v.countCompleteReplicas(target.ID) >= requiredCount {
+	blocksCopy := isEmpty || isLost || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID)
+	if replicaset.CanRollBackMove(v.countCompleteReplicas(target.ID), blocksCopy) {
 		return true
 	}
 	// A move never ends in a volume with a file that no replica can supply. The other files still need their copies.
@@ -31,7 +27,7 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 		return false
 	}
 	provenCount, possibleCount := v.countCoveringReplicas(target.ID)
-	return provenCount >= requiredCount && (isLost || possibleCount >= replicaset.VoterCount)
+	return replicaset.CanRollBackMove(provenCount, blocksCopy) && (isLost || possibleCount >= replicaset.VoterCount)
 }
 
 // canMoveTarget reports whether target has failed, and only a move of target itself can add a copy, since every replica is in a move.

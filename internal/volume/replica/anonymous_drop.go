@@ -53,9 +53,9 @@ func (r *Replica) mayHaveAnonymousDrop() bool {
 	return volume.IsRebuilt() && volume.FormatVersion() < version.Cluster3
 }
 
-// needsDropSearch reports whether a replica that has not been asked may have such a drop. The finalize asks every server.
+// needsDropSearch reports whether a replica that has not been asked may have such a drop. The first declaration of loss asks every server.
 func (r *Replica) needsDropSearch() bool {
-	return r.mayHaveAnonymousDrop() && !r.hasSearchedDrops.Load() && r.manager.config.Version.Get() < version.Cluster4
+	return r.mayHaveAnonymousDrop() && !r.hasSearchedDrops.Load() && r.manager.witness.GetNewest().GetMinLossEpoch() == 0
 }
 
 // runDropSearch precedes the first read, by which time another replica may have stopped.

@@ -31,6 +31,9 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 	m.mutex.RLock()
 	disks := m.listGrantedDisksLocked()
 	m.mutex.RUnlock()
+	if len(disks) == 0 && request.RequiresDisk {
+		return nil, rpc.Errorf(rpc.Misdirected, "the server has no disk in service")
+	}
 	for _, d := range disks {
 		_, err := async.Await(ctx, func(done func(struct{}, error)) {
 			d.Tasks().Go(func() { done(struct{}{}, m.persistCatalog(d)) })
