@@ -59,3 +59,9 @@ Each call of a sync in `storage` and `vfs.WriteFileAtomic`, and each mark that a
 compaction failed for 23 of them, twice by a timeout. Those include all on the path of an upload. Seven of the others run only when a disk is opened, and
 `TestRecoveryReliesOnlyOnSyncedState` now fails for six. The last two repeat another sync: the checkpoint after a replay syncs the truncated log, and a journal that is
 removed syncs logs that its reclaim has synced.
+
+## The send queue
+
+Pipelined repair made `TestLaggingReplicaKeepsMemoryBounded` fail in eight runs of eight: the source of the repair peaked at 66 to 122 MiB above idle, against 35 to 43 in release 0.3.0.
+The first guess, a read window for each part in flight, was wrong: those took 6 MB. Up to 8 MiB of replies waited in one slice of the connection's send queue, whose growth allocated 100 MB, and the pool kept it at that size.
+The queue is now a list of buffers that end at 512 KiB. Eight runs peaked at 34 to 48 MiB.

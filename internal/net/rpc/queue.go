@@ -14,7 +14,9 @@ import (
 const (
 	// maxQueuedBytes is the size at which a send queue refuses frames.
 	maxQueuedBytes = 16 << 20
-	writeTimeout   = 30 * time.Second
+	// maxBatchBytes ends a buffer. One that grew with the queue would be copied many times, and stay that large in the pool.
+	maxBatchBytes = 512 << 10
+	writeTimeout  = 30 * time.Second
 )
 
 // Buffers are pooled so that an idle connection holds none.
@@ -22,11 +24,12 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendQueue collects the frames of many goroutines for one write.
 type sendQueue struct {
-	filled  async.Signal // Signaled when buffer becomes non-nil.
-	drained async.Signal // Signaled when buffer becomes nil.
+	filled  async.Signal // Signaled when the first frame is queued.
+	drained async.Signal // Signaled when the writer takes the frames.
 
-	mutex  sync.Mutex
-	buffer *[]byte
+	mutex     sync.Mutex
+	buffers   []*[]byte
+	byteCount int
 }
 
 func newSendQueue() *sendQueue {
@@ -41,26 +44,32 @@ func (q *sendQueue) push(h header, message Message, limit int) error {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.buffer == nil {
-		q.buffer = bufferPool.Get().(*[]byte)
+	if q.byteCount == 0 {
 		q.filled.Notify()
-	} else if len(*q.buffer) >= limit {
-		return Errorf(Unavailable, "the send queue is full: %d bytes are waiting to be sent", len(*q.buffer))
+	} else if q.byteCount >= limit {
+		return Errorf(Unavailable, "the send queue is full: %d bytes are waiting to be sent", q.byteCount)
 	}
-	*q.buffer = appendFrame(*q.buffer, h, message, size)
+	if q.byteCount == 0 || len(*q.buffers[len(q.buffers)-1])+size > maxBatchBytes {
+		q.buffers = append(q.buffers, bufferPool.Get().(*[]byte))
+	}
+	buffer := q.buffers[len(q.buffers)-1]
+	previousLength := len(*buffer)
+	*buffer = appendFrame(*buffer, h, message, size)
+	q.byteCount += len(*buffer) - previousLength
 	return nil
 }
 
 func (q *sendQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.buffer != nil && len(*q.buffer) >= maxQueuedBytes
+	return q.byteCount >= maxQueuedBytes
 }
 
 // writeTo writes queued frames to conn until a write fails or ctx ends.
 func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 	defer context.AfterFunc(ctx, q.filled.Notify)()
 	writeDeadline := deadline.NewCoarse(conn.SetWriteDeadline)
+	var buffers []*[]byte
 	for {
 		if <-q.filled; ctx.Err() != nil {
 			return ctx.Err()
@@ -68,16 +77,17 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		// Goroutines that are already runnable add their frames to this write.
 		runtime.Gosched()
 		q.mutex.Lock()
-		buffer := q.buffer
-		q.buffer = nil
+		buffers, q.buffers, q.byteCount = q.buffers, buffers[:0], 0
 		q.mutex.Unlock()
 		q.drained.Notify()
 
 		writeDeadline.Extend(writeTimeout)
-		if _, err := conn.Write(*buffer); err != nil {
-			return err
+		for index, buffer := range buffers {
+			if _, err := conn.Write(*buffer); err != nil {
+				return err
+			}
+			*buffer, buffers[index] = (*buffer)[:0], nil
+			bufferPool.Put(buffer)
 		}
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
 	}
 }
