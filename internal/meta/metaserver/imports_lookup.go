@@ -130,7 +130,7 @@ func (r linearizableRead) locateImport(ctx context.Context, source uint32, impor
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "import volume %d of volume %d: %v", imported.MainPart, source, err)
 	}
-	return r.server.listLocations(part)
+	return r.locateVolume(ctx, part)
 }
 
 // listForwarders returns reachable servers for a volume whose map is not in use. Any server can

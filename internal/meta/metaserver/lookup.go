@@ -126,7 +126,7 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 	case volume == nil:
 		return &protocol.LookupResponse{Dropped: true}, nil
 	}
-	return r.server.listLocations(volume)
+	return r.locateVolume(ctx, volume)
 }
 
 // checkFileDecided refuses a key that a rebuild has committed without a holder. All of its uploads may have failed.

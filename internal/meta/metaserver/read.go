@@ -1,6 +1,7 @@
 package metaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -80,9 +81,25 @@ func (r linearizableRead) mayChangeReplicas(volume uint32) bool {
 	return r.round.FindConflictSlot(metadata.VolumeConflictKey(volume)) != 0
 }
 
-// isVolumeSettled reports that getVolume would not wait.
+// isVolumeSettled reports that neither getVolume nor locateVolume would wait.
 func (r linearizableRead) isVolumeSettled(id uint32) bool {
-	return id < r.server.state.NextVolumeID() && !r.mayChangeReplicas(id)
+	return id < r.server.state.NextVolumeID() && !r.mayChangeReplicas(id) && len(r.listTakeoverSlots(r.server.state.Volume(id))) == 0
+}
+
+// listTakeoverSlots returns the slots of the registrations that may give a disk of volume, which may be nil, another address.
+func (r linearizableRead) listTakeoverSlots(volume *metadata.Volume) (slots []uint64) {
+	for index := 0; volume != nil && index < len(volume.Replicas); index++ {
+		slots = append(slots, r.round.ListConflictSlots(metadata.DiskConflictKey(volume.Replicas[index].Disk))...)
+	}
+	return slots
+}
+
+// locateVolume returns the current addresses of a result of getVolume.
+func (r linearizableRead) locateVolume(ctx context.Context, volume *metadata.Volume) (*protocol.LookupResponse, error) {
+	if err := r.waitForSlots(ctx, r.listTakeoverSlots(volume)); err != nil {
+		return nil, err
+	}
+	return r.server.listLocations(cmp.Or(r.server.state.Volume(volume.ID), volume))
 }
 
 // isSavedAndSettled reports that getFileState would return Saved without waiting.
