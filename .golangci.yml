@@ -127,6 +127,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/net
             - github.com/mosaic-lens/smalti/internal/process
             - github.com/mosaic-lens/smalti/internal/disk
+            - github.com/mosaic-lens/smalti/internal/erasure
             - github.com/mosaic-lens/smalti/internal/volume
             - github.com/mosaic-lens/smalti/internal/log/history
             - github.com/mosaic-lens/smalti/internal/api/httpapi
@@ -183,6 +184,8 @@ linters:
       forbid:
         - pattern: '^storage\.(Replace|ReplicaStore\.(Erase|Discard|DiscardCopies|Delete|StartDelete|PersistDelete|ReleaseUnscannedRanges))$'
           msg: an erasure needs retention.CanErase; the files that call both are excluded in .golangci.yml
+        - pattern: '^shardstore\.Store\.RemoveShard$'
+          msg: an erasure needs retention.CanErase; the files that call both are excluded in .golangci.yml
     misspell:
       locale: US
     nolintlint:
@@ -191,7 +194,7 @@ linters:
   exclusions:
     rules:
       - linters: [forbidigo]
-        path: '_test\.go$|^benchmarks/|^internal/disk/storage/|^internal/volume/(reclaim/erase|repair/repair|replica/open_files|deletion/(drop|persist)|maintenance/(compare|reconcile))\.go$'
+        path: '_test\.go$|^benchmarks/|^internal/disk/storage/|^internal/volume/(reclaim/erase|shards/erase|repair/repair|replica/open_files|deletion/(drop|persist)|maintenance/(compare|reconcile))\.go$'
     presets:
       - std-error-handling # Close, Flush, Remove and printing
 

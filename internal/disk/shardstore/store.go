@@ -33,6 +33,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Store is the shards in a directory that the caller has locked. It is safe for concurrent use.
 type Store struct {
+	// DisposeFile closes the last handle of a removed shard. It may be replaced before any other use of the store.
+	DisposeFile func(vfs.File)
+
 	system    vfs.FS
 	directory string
 }
@@ -50,7 +53,7 @@ func Open(system vfs.FS, directory string) (*Store, error) {
 			}
 		}
 	}
-	return &Store{system: system, directory: directory}, nil
+	return &Store{DisposeFile: func(file vfs.File) { _ = file.Close() }, system: system, directory: directory}, nil
 }
 
 func (s *Store) getPath(id shard.ID) string {
@@ -69,6 +72,9 @@ func (s *Store) ListShards() (ids []shard.ID, err error) {
 			ids = append(ids, id)
 		}
 	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
 	// A writer, or an earlier process, may have renamed a listed file without syncing the directory yet.
 	if err := s.system.SyncDir(s.directory); err != nil {
 		return nil, err
@@ -84,16 +90,26 @@ func (s *Store) ReadBlocks(id shard.ID, firstIndex int64, blocks []byte) error {
 	})
 }
 
-// ReadBlocksFromDevice is ReadBlocks for a verifier or a scrub, which must not trust the page cache.
-func (s *Store) ReadBlocksFromDevice(id shard.ID, firstIndex int64, blocks []byte) error {
+// PrefetchBlocks starts the device reads of blocks. With evictsCache, as for a verifier or a scrub, it first drops the cached pages.
+func (s *Store) PrefetchBlocks(id shard.ID, firstIndex, blockCount int64, evictsCache bool) error {
 	return s.useFile(id, func(file vfs.File) error {
-		// The kernel keeps a large folio that a range covers only in part, so all of the file is evicted.
-		if err := file.EvictCache(0, 0); err != nil {
-			return err
+		if evictsCache {
+			// The kernel keeps a large folio that a range covers only in part, so all of the file is evicted.
+			if err := file.EvictCache(0, 0); err != nil {
+				return err
+			}
 		}
-		_, err := file.ReadAt(blocks, firstIndex*shard.BlockSize)
+		return file.Prefetch(firstIndex*shard.BlockSize, blockCount*shard.BlockSize)
+	})
+}
+
+// GetSize returns the length of a shard's file.
+func (s *Store) GetSize(id shard.ID) (size int64, err error) {
+	err = s.useFile(id, func(file vfs.File) (err error) {
+		size, err = file.Size()
 		return err
 	})
+	return size, err
 }
 
 // ReadDescriptor returns the descriptor of a shard, and the number of its blocks.
@@ -133,6 +149,9 @@ func (s *Store) ReadDescriptor(id shard.ID) (descriptor []byte, blockCount int64
 
 // RemoveShard durably removes a shard, if it exists.
 func (s *Store) RemoveShard(id shard.ID) error {
+	if file, err := s.system.OpenFile(s.getPath(id), 0); err == nil { // Otherwise the removal frees the blocks.
+		defer s.DisposeFile(file)
+	}
 	if err := s.system.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -53,7 +53,7 @@ func hasIntactShard(t *testing.T, store *Store) bool {
 	}
 	blocks, deviceBlocks := make([]byte, 2*shard.BlockSize), make([]byte, testBlockCount*shard.BlockSize)
 	descriptor, blockCount, descriptorErr := store.ReadDescriptor(testID)
-	err = errors.Join(err, descriptorErr, store.ReadBlocks(testID, 1, blocks), store.ReadBlocksFromDevice(testID, 0, deviceBlocks))
+	err = errors.Join(err, descriptorErr, store.ReadBlocks(testID, 1, blocks), store.PrefetchBlocks(testID, 0, testBlockCount, true), store.ReadBlocks(testID, 0, deviceBlocks))
 	if err != nil || !slices.Equal(ids, []shard.ID{testID}) || string(descriptor) != "descriptor" || blockCount != testBlockCount ||
 		!bytes.Equal(blocks, newBlocks()[shard.BlockSize:]) || !bytes.Equal(deviceBlocks, newBlocks()) {
 		t.Fatalf("shards %v, descriptor %q, %d blocks, error %v", ids, descriptor, blockCount, err)

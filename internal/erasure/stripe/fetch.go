@@ -17,6 +17,8 @@ type Access struct {
 	// the shards that have not answered count as missing, so others are read beside them.
 	TryHedge   func() bool
 	HedgeDelay time.Duration
+	// BeginDecode, unless it is nil, precedes the reads of other shards than the target. It may wait for memory.
+	BeginDecode func(ctx context.Context) error
 }
 
 // shardRead is the result of reading the blocks of one shard in a batch.
@@ -108,6 +110,11 @@ func (s *Stripe) readEnoughShards(ctx context.Context, access Access, rows *batc
 			neededCount = 1
 		}
 		for ; expectedCount < neededCount && startedCount < len(sources); expectedCount++ {
+			if startedCount == 1 && access.BeginDecode != nil {
+				if err := access.BeginDecode(ctx); err != nil {
+					return reads, err
+				}
+			}
 			go func(shardIndex int) { results <- s.readShard(ctx, access.Shards, rows, shardIndex) }(sources[startedCount])
 			startedCount++
 		}

@@ -24,7 +24,7 @@ func (s *Service) runDropReports(ctx context.Context, d *replica.Disk) {
 		synced := new(protocol.VolumeReplicas)
 		for _, store := range d.ListReplicas() {
 			r := s.manager.Get(store.ID().Volume)
-			if r == nil || r.Store() != store || r.Volume().State != protocol.VolumeState_VOLUME_STATE_SEALED || store.GetStats().FileCount > 0 {
+			if r == nil || r.Store() != store || r.Volume().State != protocol.VolumeState_VOLUME_STATE_SEALED || r.GetStats().FileCount > 0 {
 				continue
 			}
 			if _, err := s.persistAllTombstones(ctx, &protocol.GetFileStatesRequest{Volume: r.VolumeID(), Replica: r.ID()}); err == nil {
@@ -58,7 +58,7 @@ func (s *Service) persistAllTombstones(ctx context.Context, request *protocol.Ge
 	}
 	d.Catalog().AddTombstones(volume.Id, slices.Collect(deleted.Subtract(d.Catalog().ListTombstonesExcept(volume.Id, nil)).Keys()))
 	err = d.WaitForCatalogSync(ctx)
-	if r := s.manager.Get(volume.Id); err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace && r != nil && r.Disk() == d {
+	if r := s.manager.Get(volume.Id); err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace && r != nil && r.Disk() == d && !r.IsIndex() {
 		err = s.persistInStore(ctx, r, deleted)
 	}
 	if err != nil {

@@ -110,7 +110,7 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 		}
 		if err == nil {
 			continue
-		} else if vfs.ClassifyError(err) != vfs.ClassNoSpace {
+		} else if vfs.ClassifyError(err) != vfs.ClassNoSpace || part.IsIndex() { // A stripe has no record that could take a tombstone.
 			return err
 		}
 		// A rebuild also reads the tombstones of the store.

@@ -9,6 +9,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
+// manifestTimeout bounds how long silent shards delay the load of the file states.
+const manifestTimeout = 5 * time.Second
+
 // difference is how a replica differs from the metadata.
 type difference struct {
 	isSealed bool
@@ -27,6 +30,9 @@ type difference struct {
 
 // compare returns what the replica lacks, and turns its deleted files into garbage.
 func (s *Service) compare(ctx context.Context, t *task) (d difference, err error) {
+	manifestCtx, cancel := context.WithTimeout(ctx, manifestTimeout)
+	defer cancel()
+	encoded, manifestErr := t.replica.SyncManifest(manifestCtx)
 	// A slot of the server is not held during disk I/O, or one hung disk would stop all comparisons.
 	err = t.limits.checkSlots.run(ctx, func() error {
 		var states *protocol.GetFileStatesResponse
@@ -39,7 +45,10 @@ func (s *Service) compare(ctx context.Context, t *task) (d difference, err error
 		if err != nil {
 			return err
 		}
-		if d, err = s.compareStore(t, states); err != nil {
+		if err = manifestErr; err == nil {
+			d, err = s.compareStore(t, states, encoded)
+		}
+		if err != nil {
 			t.replica.SetMissingCount(protocol.UnknownMissingCount)
 			s.update(func() { t.reconciliation.request(time.Now().Add(maxRetryDelay)) })
 		}
@@ -48,7 +57,8 @@ func (s *Service) compare(ctx context.Context, t *task) (d difference, err error
 	return d, err
 }
 
-func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) (difference, error) {
+// compareStore takes the keys in the stripe of an index replica.
+func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse, encoded bitmap.Bitmap) (difference, error) {
 	store := t.replica.Store()
 	stored, tombstones, err := store.ListKeys()
 	if err != nil {
@@ -64,7 +74,8 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 		}
 	}
 	d.live = d.live.Subtract(deletedSince)
-	d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
+	d.absent = d.live.Subtract(stored).Subtract(encoded)
+	d.unheld = d.live.Subtract(d.live.Subtract(d.absent).Intersect(states.Held))
 	d.lost = d.absent.Intersect(states.Held)
 
 	d.deletedCopies = deleted.Intersect(stored)

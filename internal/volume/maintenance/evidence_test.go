@@ -71,7 +71,7 @@ func TestFileThatIsDeletedDuringAComparisonIsNotLost(t *testing.T) {
 		require.NoError(t, err)
 		f.addKeys(&f.deleted, 0, 1)
 		require.NoError(t, f.store.Delete([]uint32{0}))
-		d, err := f.service.compareStore(&task{replica: f}, states)
+		d, err := f.service.compareStore(&task{replica: f}, states, nil)
 		require.NoError(t, err)
 		require.Zero(t, d.unheld.Count())
 	})

@@ -30,6 +30,8 @@ const (
 type diskLimits struct {
 	repairRate, compactionRate, scrubRate                 *diskThrottle
 	checkSlots, repairSlots, missedSlots, compactionSlots slots
+	// isScrubbed is guarded by Service.mutex.
+	isScrubbed bool
 }
 
 func newDiskLimits(config Config, guard *diskguard.Guard) *diskLimits {

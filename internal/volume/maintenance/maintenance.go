@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -49,6 +50,7 @@ type Target interface {
 	Replica
 	Volume() *protocol.Volume
 	LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error)
+	SyncManifest(ctx context.Context) (keys bitmap.Bitmap, err error)
 	Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error
 	TakeRepairHint() bool
@@ -185,18 +187,34 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 
 func (s *Service) newTask(ctx context.Context, replica Replica, now time.Time) *task {
 	disk := replica.Store().Disk()
-	if s.disks[disk] == nil {
-		s.disks[disk] = newDiskLimits(s.config, disk.Guard())
-		limits := s.disks[disk]
-		s.workers.Go(func() {
-			s.runScrubs(ctx, disk, limits)
-			s.update(func() { delete(s.disks, disk) })
-		})
+	if limits := s.getLimitsLocked(disk); !limits.isScrubbed {
+		limits.isScrubbed = true
+		s.workers.Go(func() { s.runScrubs(ctx, disk, limits) })
 	}
 	t := &task{replica: s.newTarget(replica), limits: s.disks[disk]}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.reconciliation.due = now.Add(recheckInterval) // a sealed replica is due at once
 	return t
+}
+
+// getLimitsLocked also forgets the disks that have failed.
+func (s *Service) getLimitsLocked(disk *storage.Disk) *diskLimits {
+	if s.disks[disk] == nil {
+		maps.DeleteFunc(s.disks, func(other *storage.Disk, _ *diskLimits) bool { return other.Err() != nil })
+		s.disks[disk] = newDiskLimits(s.config, disk.Guard())
+	}
+	return s.disks[disk]
+}
+
+// GetThrottlesFunc is the type of Service.GetThrottles.
+type GetThrottlesFunc = func(disk *storage.Disk) (repairRate, scrubRate storage.Throttle)
+
+// GetThrottles returns the rates that other background work on disk shares with this service.
+func (s *Service) GetThrottles(disk *storage.Disk) (repairRate, scrubRate storage.Throttle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limits := s.getLimitsLocked(disk)
+	return limits.repairRate.wait, limits.scrubRate.wait
 }
 
 // update changes scheduling state, and has it examined.

@@ -401,3 +401,5 @@ func TestSealedReplicaKeepsNothingOfDeletedFiles(t *testing.T) {
 		require.Zero(t, f.store.GetStats().GarbageBytes)
 	})
 }
+
+func (f *fixture) SyncManifest(context.Context) (bitmap.Bitmap, error) { return nil, nil }

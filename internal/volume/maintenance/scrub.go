@@ -21,10 +21,18 @@ const (
 	maxScrubRetryCount = 6
 )
 
-// runScrubs verifies every file of a disk repeatedly, until it fails.
-func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *diskLimits) {
+// RepeatScrubs calls runPass with a pause in between, until ctx ends or disk fails.
+func RepeatScrubs(ctx context.Context, disk *storage.Disk, runPass func()) {
 	for pause := firstScrubDelay; async.Sleep(ctx, pause) && disk.Err() == nil; {
 		start := time.Now()
+		runPass()
+		pause = min(max(scrubPauseFactor*time.Since(start), minScrubPause), maxScrubPause)
+	}
+}
+
+// runScrubs verifies every file of a disk repeatedly, until it fails.
+func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *diskLimits) {
+	RepeatScrubs(ctx, disk, func() {
 		for _, t := range s.listTasks(limits) {
 			err := s.scrub(t)
 			// A lack of descriptors would otherwise fail all remaining replicas at once.
@@ -38,8 +46,7 @@ func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *dis
 		if ctx.Err() == nil && disk.Err() == nil {
 			s.metrics.scrubPasses.Inc()
 		}
-		pause = min(max(scrubPauseFactor*time.Since(start), minScrubPause), maxScrubPause)
-	}
+	})
 }
 
 // listTasks returns a disk's tasks in random order, so that no replica is left

@@ -33,6 +33,7 @@ type heartbeatState struct {
 	nonces      nonceLog
 	isDuplicate atomic.Bool
 	peerReport  atomic.Pointer[protocol.PeerReport]
+	shards      shardState
 	// importSettings are the newest in any response.
 	importSettings atomic.Pointer[protocol.ImportSettings]
 	// lastSyncTime is the start of the last heartbeat whose changes were applied.
@@ -84,6 +85,7 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	defer checks.Wait()
 	checks.Go(func() { s.runInboundChecks(ctx) })
 	checks.Go(func() { s.runPeerChecks(ctx) })
+	checks.Go(func() { s.runShardListings(ctx) })
 	var lastErr error
 	for {
 		startTime := time.Now()
@@ -127,6 +129,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	}
 	if s.config.Version.Get() >= version.Cluster4 {
 		request.MachineId, request.PeerReport = new(s.config.MachineID), state.peerReport.Load()
+		request.ShardReport = state.shards.describeShards(state.registration)
 	}
 	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {
@@ -155,6 +158,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		report.isReported = !response.StatusesDeferred
 	}
 	s.metadata.group.SetAddresses(response.Members)
+	state.shards.groupSlot.Store(max(state.shards.groupSlot.Load(), response.GroupSlot))
 	s.inventory.SetCompactionPaused(response.CompactionPaused)
 	if settings := response.ImportSettings; settings.GetRevision() > s.GetImportSettings().GetRevision() {
 		state.importSettings.Store(settings)

@@ -20,6 +20,8 @@ type ReplicaStatus struct {
 	IsUploading, MayHaveUncommitted bool
 	CompactionFailed                bool
 	FinishedCompactionGrant         uint64
+	StripeNumber, ReadsPerHour      uint32
+	StripeGarbageBytes              uint64
 }
 
 func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
@@ -27,6 +29,7 @@ func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
 		Volume: s.Volume, Replica: s.Replica, SizeBytes: s.SizeBytes, GarbageBytes: s.GarbageBytes, FileCount: s.FileCount,
 		Uploading: s.IsUploading, FinishedCompactionGrant: s.FinishedCompactionGrant, MissingCount: s.MissingCount,
 		MayHaveUncommitted: s.MayHaveUncommitted, RestartCount: s.RestartCount, CompactionFailed: s.CompactionFailed,
+		StripeNumber: s.StripeNumber, StripeGarbageBytes: s.StripeGarbageBytes, ReadsPerHour: s.ReadsPerHour,
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/stripeclient"
 )
 
 // File is a saved file that is open for reading. It reads the read cache or the local copy, and
@@ -26,6 +27,8 @@ type File struct {
 	replica Reader
 	key     uint32
 	local   *storage.Reader // nil if there is no usable local copy, or while cached suffices.
+	// encoded is set instead of local at an index replica.
+	encoded *stripeclient.File
 	// cached is the last block that was found in the read cache, or nil.
 	cached      *readcache.Block
 	cachedIndex uint32
@@ -52,7 +55,11 @@ func (f *File) Next(ctx context.Context, offset, length int64) ([]byte, error) {
 }
 
 func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, error) {
-	if f.isLocal() {
+	if f.encoded != nil {
+		if content := f.readEncoded(ctx, offset, length); content != nil {
+			return content, nil
+		}
+	} else if f.isLocal() {
 		if content, err := f.readLocal(ctx, offset, length); content != nil || err != nil {
 			return content, err
 		}
@@ -119,6 +126,10 @@ func (f *File) Close() {
 }
 
 func (f *File) closeLocal() {
+	if f.encoded != nil {
+		f.encoded.Close()
+		f.encoded = nil
+	}
 	f.cached.Release()
 	f.cached = nil
 	if f.local != nil {

@@ -36,7 +36,7 @@ func (r Reader) OpenAfter(ctx context.Context, key uint32, barrier *metaclient.B
 		r.AddOpenCount(key, -1)
 		return nil, err
 	}
-	if file.isCounted = true; !file.isLocal() && int64(len(file.fetched)) < file.Info.Size {
+	if file.isCounted = true; !file.isLocal() && file.encoded == nil && int64(len(file.fetched)) < file.Info.Size {
 		file.startLeaseRenewals()
 	}
 	return file, nil
@@ -120,6 +120,9 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 		if isLocal, localErr = f.openHedged(ctx); !isLocal {
 			return localErr
 		}
+	}
+	if f.encoded != nil && r.VerifyCopy(lookupCtx, f.key, f.Info.Digest) {
+		return nil
 	}
 	if f.local != nil {
 		if r.IsVerified(f.key, f.Info.Digest) {

@@ -207,6 +207,9 @@ func (s *Service) readFirstCopy(
 
 // FindSize returns the size of any replica's copy, or 0.
 func (r Reader) FindSize(ctx context.Context, key uint32) (size int64) {
+	if size, isEncoded := r.findEncodedSize(ctx, key); isEncoded {
+		return size
+	}
 	readRemote := func(ctx context.Context) error {
 		size = r.findRemoteSize(ctx, key)
 		return nil

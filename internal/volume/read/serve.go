@@ -38,6 +38,9 @@ func (r Reader) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest
 	if len(request.Digest) == 0 && !slices.Contains(request.Holders, r.ID()) {
 		return errors.New("this replica is not a holder")
 	}
+	if isEncoded, err := r.serveEncodedCopy(ctx, request, reply); isEncoded {
+		return err
+	}
 	if request.Background {
 		if err := r.waitUntilDiskIsIdle(ctx, request.Key, int64(request.Offset)); err != nil {
 			return err
@@ -89,12 +92,16 @@ func (r Reader) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest
 			}
 		}
 	}
-	mayBeDownload := !request.Background && !request.AcceptsUnverified && (len(request.Digest) > 0 || request.Length > 0 || info.Size > protocol.MaxInlineSize)
+	r.extendDownloadLease(request, response)
+	reply(response)
+	return nil
+}
+
+func (r Reader) extendDownloadLease(request *protocol.ReadCopyRequest, response *protocol.ReadCopyResponse) {
+	mayBeDownload := !request.Background && !request.AcceptsUnverified && (len(request.Digest) > 0 || request.Length > 0 || response.Size > protocol.MaxInlineSize)
 	if mayBeDownload && uint64(len(response.Content)) < response.Size {
 		r.ExtendLease(request.Key)
 	}
-	reply(response)
-	return nil
 }
 
 // serveColocatedCopy is serveCopy for the colocated replicas, after the open one has failed with openErr. Its error wraps only openErr.

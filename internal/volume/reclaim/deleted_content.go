@@ -93,6 +93,14 @@ func (s deletedContentSearch) addInspections(d *replica.Disk) error {
 		volume := store.ID().Volume
 		s.inspections[volume] = append(s.inspections[volume], func(ctx context.Context) *protocol.DeletedContent { return s.inspectStore(ctx, store) })
 	}
+	s.service.shards.VisitInspections(d, func(volume uint32, inspect func(context.Context) error) {
+		s.inspections[volume] = append(s.inspections[volume], func(ctx context.Context) *protocol.DeletedContent {
+			if err := inspect(ctx); err != nil {
+				return &protocol.DeletedContent{Volume: volume, Obstacle: err.Error()}
+			}
+			return nil
+		})
+	})
 	quarantined, err := d.Quarantine().ListCopies()
 	for _, kept := range quarantined {
 		s.inspections[kept.Volume] = append(s.inspections[kept.Volume], func(ctx context.Context) *protocol.DeletedContent {

@@ -46,6 +46,7 @@ func (s *Service) addRemainingContent(content *protocol.RemainingContent, d *rep
 			content.Pending = append(content.Pending, fmt.Sprintf("%s: %v", name, err))
 		}
 	}
+	s.shards.AddRemainingContent(content, d)
 	// An erasure writes its quarantined copies first.
 	quarantined, err := d.Quarantine().ListCopies()
 	for _, kept := range quarantined {

@@ -112,6 +112,13 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 			}
 			evidence.Retirement.Compared = live
 		}
+		if states.Volume.HasIndexReplica() && live.Count() > 0 {
+			proof, err := s.manager.CheckEncoding(s.ctx, states.Volume)
+			if evidence.Retirement.Encoding = &proof; err != nil {
+				return fmt.Errorf("the replica is kept until every shard of the volume's stripe is intact: %w", err)
+			}
+			s.config.Logger.Info("erasing a full replica of an encoded volume", "volume", states.Volume.Id, "replica", store.ID().Replica, "shard_count", proof.ShardCount)
+		}
 	}
 	// The emptied store shows the next recovery that this replica had no further file.
 	isEvidence := states.Volume.GetMayLackFiles() && replicaset.IsInitial(store.ID().Replica)
@@ -124,6 +131,9 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 		evidence.Keys = slices.Collect(stored.Keys())
 		if err := s.saveTombstones(d, store, states); err != nil {
 			return fmt.Errorf("the replica is kept until its tombstones are durable elsewhere: %w", err)
+		}
+		if err := d.RemoveManifest(store.ID()); err != nil {
+			return err
 		}
 		return eraseStore(store, evidence, retention.Store{IsObsolete: isObsolete, AreTombstonesDurable: true})
 	}

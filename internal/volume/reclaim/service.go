@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/shards"
 )
 
 // Service reclaims the space of one volume server. Its only goroutines are disk workers, which replica.Manager.Run joins.
@@ -19,16 +20,17 @@ type Service struct {
 	config  replica.Config
 	session *metaclient.Session
 	deletes *deletion.Service
+	shards  *shards.Service
 	ctx     context.Context
 
 	abandonedFiles prometheus.Counter
 }
 
 // New returns a service, and registers its procedures and disk workers.
-func New(manager *replica.Manager, deletes *deletion.Service) *Service {
+func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service) *Service {
 	config := manager.Config()
 	s := &Service{
-		manager: manager, config: config, session: config.Session, deletes: deletes, ctx: manager.Context(),
+		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, ctx: manager.Context(),
 		abandonedFiles: config.NewCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
 	}
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)

@@ -37,6 +37,10 @@ func (r Repairer) RepairCorrupt(ctx context.Context, key uint32, throttle storag
 
 func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, throttle storage.Throttle) error {
 	r.WaitUntilLoaded(ctx) // Without the states, every copy is compared with a holder's.
+	keys, err := r.reportEncodedKeys(ctx, keys)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
 	files := make([]uint64, len(keys))
 	for index, key := range keys {
 		files[index] = r.PackFile(key)

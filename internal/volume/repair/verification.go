@@ -16,7 +16,8 @@ const verificationRetryDelay = 30 * time.Second
 // that are neither committed nor deleted, and whether it has the committed content of every live file.
 func (r Repairer) RecordComparison(uncommitted bitmap.Bitmap, isComplete bool) (err error) {
 	r.RecordUncommitted(uncommitted)
-	if !isComplete || uncommitted.Count() > 0 || r.Volume().MayLackFiles {
+	// The store of an index replica does not have its files.
+	if !isComplete || uncommitted.Count() > 0 || r.Volume().MayLackFiles || r.IsIndex() {
 		return nil
 	}
 	// A recovery takes the keys of a verified replica for all files of its volume.

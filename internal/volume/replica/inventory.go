@@ -117,6 +117,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	if current := m.replicas[volume.Id]; current != nil {
 		if current.id == id.Replica && current.disk == d {
 			current.volume.Store(volume)
+			current.updateStripe()
 			return
 		}
 		current.isClosed.Store(true)

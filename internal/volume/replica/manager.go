@@ -36,6 +36,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/stripeclient"
 )
 
 // Config holds what a Manager needs.
@@ -50,6 +51,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
+	Stripes *stripeclient.Client
 }
 
 // Manager holds the replicas of one volume server. It implements session.Inventory.
@@ -103,6 +105,7 @@ func NewManager(config Config) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
+	protocol.PersistVolume.Handle(config.RPC, m.persistVolume)
 	protocol.PersistMove.Handle(config.RPC, m.persistMove)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.listUncommittedCopies)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)

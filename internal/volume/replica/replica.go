@@ -25,6 +25,7 @@ type Replica struct {
 	disk         *Disk
 	store        *storage.ReplicaStore
 	volume       atomic.Pointer[protocol.Volume]
+	stripe       stripeState
 	// isClosed is set when the replica is retired or its disk loses its grant. From
 	// then on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
@@ -58,6 +59,7 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *Disk, store *stora
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
 	replica.volume.Store(volume)
+	replica.stripe.isIndex = volume.FindMember(replica.id).GetIsIndex()
 	replica.recordComparedMarks()
 	if replica.hasAnonymousDrop() {
 		replica.anonymousDropReporter.Store(replica.id)
@@ -160,7 +162,7 @@ func (r *Replica) IsVerified(key uint32, digest storage.Digest) bool {
 }
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
-	return r.states.HasSavedContent(key, digest, r.ContradictsMark(key, digest))
+	return r.states.HasSavedContent(key, digest, r.ContradictsMark(key, digest)) || r.isEncodedLocked(key, digest)
 }
 
 // PackFile returns protocol.PackFile for a key of the volume.

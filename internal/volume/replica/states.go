@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copystate"
@@ -112,6 +113,10 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		states.Held = nil
 		return states, nil
 	}
+	var encoded bitmap.Bitmap
+	if states.Held, encoded, err = r.splitHeldKeys(states.Held); err != nil {
+		return nil, err
+	}
 	load := copystate.Loaded{ResetCount: resetCount, Deleted: states.Deleted, Held: states.Held, Suspect: r.checkReplacedCopies(states)}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -123,7 +128,10 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		load.Suspect.Add(pin.Key)
 	}
 	trusted := r.states.ListTrusted(load)
-	states.Held = trusted
+	encoded.AddAll(trusted)
+	if states.Held = encoded; r.IsIndex() {
+		r.stripe.committed = slices.Clone(states.Committed)
+	}
 	learned := slices.Collect(load.Deleted.Subtract(r.states.DeletedKeys()).Keys())
 	r.disk.catalog.AddTombstones(r.volumeID, learned)
 	// MarkDeleted skips the keys of any load, so their tombstones need a comparison that has loaded them too.

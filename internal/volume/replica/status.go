@@ -18,6 +18,7 @@ type reportedStatus struct {
 	isComparedAfterSeal        atomic.Bool
 	missingCount               atomic.Uint32
 	finishedGrant              atomic.Uint64
+	reads                      readRate
 	// compactionFailed is stored before finishedGrant, and loaded after it.
 	compactionFailed atomic.Bool
 
@@ -51,6 +52,7 @@ func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
 			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
 			CompactionFailed: r.status.compactionFailed.Load(),
 		}
+		r.describeStripe(&statuses[index], now)
 		statuses = append(statuses, m.describeColocatedReplicas(r)...)
 	}
 	return statuses

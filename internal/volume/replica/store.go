@@ -11,8 +11,12 @@ func (r *Replica) DiskID() uint64 { return r.disk.ID() }
 // GetFreeBytes returns the space that uploads can still use on the replica's disk.
 func (r *Replica) GetFreeBytes() int64 { return r.disk.GetSpace().FreeBytes }
 
-// GetStats describes the replica's files, without I/O.
-func (r *Replica) GetStats() storage.Stats { return r.store.GetStats() }
+// GetStats describes the replica's files, without I/O. The sizes omit those in a stripe.
+func (r *Replica) GetStats() storage.Stats {
+	stats := r.store.GetStats()
+	stats.FileCount += r.measureStripe().liveFileCount
+	return stats
+}
 
 // StatCopy describes the local copy of key, which may not be the saved content.
 func (r *Replica) StatCopy(key uint32) (storage.FileInfo, error) { return r.store.Stat(key) }

@@ -18,6 +18,8 @@ type Evidence struct {
 	Store *Store
 	// Unscanned is set if it also removes ranges of a log that could not be read.
 	Unscanned *Unscanned
+	// Shard is set if it removes a shard.
+	Shard *Shard
 
 	// IsDropped and Deleted must be about the copies' own volume, and not about another one with its id.
 	IsDropped bool
@@ -41,6 +43,24 @@ type Retirement struct {
 	HasEqualSuccessor bool
 	// Compared has the keys whose copy equals that of a current replica, is quarantined, or is lost to corruption.
 	Compared bitmap.Bitmap
+	// Encoding is set if the volume has an index replica, whose held bits do not stand for a copy of its own.
+	Encoding *Encoding
+}
+
+// Encoding describes a volume after the removal of a full replica or a shard, and the members of its active stripe.
+type Encoding struct {
+	// IsVolumeSynced is set once a majority of the voters have synced that state, so a rebuild of the metadata has the same stripe.
+	IsVolumeSynced  bool
+	HasIndexReplica bool
+	// ShardCount is 0 if there is no active stripe. IntactShardCount of them have just been confirmed by their disks.
+	ShardCount, IntactShardCount int
+}
+
+// Shard describes a shard of a volume that is not known to be dropped.
+type Shard struct {
+	// IsRemoved is set if the volume says explicitly that the stripe was removed, or that another disk has taken over the shard.
+	IsRemoved bool
+	Encoding  Encoding
 }
 
 // Replacement describes a repair that overwrites the copies with the saved content.
@@ -81,6 +101,9 @@ func CanErase(evidence Evidence) bool {
 	if unscanned := evidence.Unscanned; unscanned != nil && (!unscanned.HasAllLiveFiles || !unscanned.AreCommitsFinal) {
 		return false
 	}
+	if shard := evidence.Shard; shard != nil && !evidence.IsDropped && (!shard.IsRemoved || !shard.Encoding.isComplete()) {
+		return false
+	}
 	for _, key := range evidence.Keys {
 		if !evidence.isDeleted(key) && !evidence.isAbandoned(key) && !evidence.Retirement.isRedundant(key) && !evidence.Replacement.isSafe() {
 			return false
@@ -96,7 +119,12 @@ func (e *Evidence) isAbandoned(key uint32) bool {
 }
 
 func (r *Retirement) isRedundant(key uint32) bool {
-	return r.Committed.Contains(key) && r.IsReplicated(key) && (r.HasEqualSuccessor || r.Compared.Contains(key))
+	return r.Committed.Contains(key) && r.IsReplicated(key) && (r.HasEqualSuccessor || r.Compared.Contains(key)) &&
+		(r.Encoding == nil || r.Encoding.isComplete())
+}
+
+func (e *Encoding) isComplete() bool {
+	return e.IsVolumeSynced && e.IntactShardCount == e.ShardCount && (e.ShardCount > 0 || !e.HasIndexReplica)
 }
 
 // IsReplicated reports whether enough current replicas hold the committed key.

@@ -88,3 +88,43 @@ func TestStoreAndUnscannedRangesNeedTheirOwnProofs(t *testing.T) {
 		require.Equal(t, first && second, CanErase(Evidence{Unscanned: &Unscanned{HasAllLiveFiles: first, AreCommitsFinal: second}}))
 	}
 }
+
+// visitEncodings calls visit with each combination of the facts about a stripe of 3 shards, and whether they are a complete proof.
+func visitEncodings(visit func(encoding Encoding, isComplete bool)) {
+	completeProofs := []Encoding{
+		{IsVolumeSynced: true},
+		{IsVolumeSynced: true, ShardCount: 3, IntactShardCount: 3},
+		{IsVolumeSynced: true, ShardCount: 3, IntactShardCount: 3, HasIndexReplica: true},
+	}
+	for bits := range 8 {
+		encoding := Encoding{IsVolumeSynced: bits&1 != 0, HasIndexReplica: bits&2 != 0, ShardCount: 3 * (bits >> 2)}
+		for ; encoding.IntactShardCount <= encoding.ShardCount; encoding.IntactShardCount++ {
+			visit(encoding, slices.Contains(completeProofs, encoding))
+		}
+	}
+}
+
+func TestFullReplicaOfAnEncodedVolumeAlsoNeedsEveryShard(t *testing.T) {
+	otherProofs := []facts{
+		dropped, deleted, uncommitted | firstVoterDenies | secondVoterDenies | thirdVoterDenies, savedContent, pinned | preserved,
+	}
+	for f := range factLimit {
+		evidence := f.buildEvidence()
+		isErasableWithoutStripe := CanErase(evidence)
+		visitEncodings(func(encoding Encoding, isComplete bool) {
+			evidence.Retirement.Encoding = &encoding
+			if expected := slices.ContainsFunc(otherProofs, f.hasAll) || isErasableWithoutStripe && isComplete; CanErase(evidence) != expected {
+				t.Fatalf("facts %015b and %+v: expected %t", f, encoding, expected)
+			}
+		})
+	}
+}
+
+func TestShardIsErasedOnlyAfterADropOrASyncedRemoval(t *testing.T) {
+	visitEncodings(func(encoding Encoding, isComplete bool) {
+		for bits := range 4 {
+			evidence := Evidence{IsDropped: bits&1 != 0, Shard: &Shard{IsRemoved: bits&2 != 0, Encoding: encoding}}
+			require.Equal(t, evidence.IsDropped || evidence.Shard.IsRemoved && isComplete, CanErase(evidence), "dropped %t, %+v", evidence.IsDropped, evidence.Shard)
+		}
+	})
+}

@@ -23,12 +23,15 @@ import (
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/seaweed/serve"
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
+	"github.com/mosaic-lens/smalti/internal/volume/encoding"
 	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/read"
 	"github.com/mosaic-lens/smalti/internal/volume/reclaim"
 	"github.com/mosaic-lens/smalti/internal/volume/repair"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/shards"
+	"github.com/mosaic-lens/smalti/internal/volume/stripeclient"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
 
@@ -49,6 +52,7 @@ type Server struct {
 	reclaimer                  *reclaim.Service
 	replicator                 *upload.Replicator
 	maintenance                *maintenance.Service
+	encoding                   *encoding.Service
 	imported                   *serve.Service
 	redirector                 httpapi.Redirector
 	files                      *blobapi.Handler
@@ -92,12 +96,12 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.manager = replica.NewManager(replica.Config{
 		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+		Stripes: stripeclient.New(environment.Peers, environment.Metrics),
 	})
 	s.reads = read.New(s.manager, s.readCache)
 	s.repairs = repair.New(s.manager, s.reads)
 	s.deletes = deletion.New(s.manager, s.reads)
 	s.deleteLimiter = environment.Admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
-	s.reclaimer = reclaim.New(s.manager, s.deletes)
 	s.replicator = upload.New(upload.Config{
 		SlowRequests: environment.RPC.SlowRequests,
 		Manager:      s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
@@ -105,6 +109,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, s.newMaintainedReplica, config.Maintenance, environment.Logger, environment.Metrics)
+	s.reclaimer = reclaim.New(s.manager, s.deletes, shards.New(s.manager, s.readBuffers, s.maintenance.GetThrottles))
+	s.encoding = encoding.New(s.manager, s.maintenance.GetThrottles)
 	s.imported = serve.New(s.session, &serve.Parts{
 		OpenDownload: s.openDownload, Manager: s.manager, Reads: s.reads, Deletes: s.deletes,
 		Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
@@ -142,6 +148,7 @@ func (s *Server) Run(parent context.Context) error {
 	})
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
+	group.Go(func() error { return s.encoding.Run(ctx) })
 	group.Go(func() error { return s.runInterruptedUploads(ctx) })
 	group.Go(func() error { return s.manager.SettleMissedImports(ctx, s.imported.SettleMissedState) })
 	var runErr error
