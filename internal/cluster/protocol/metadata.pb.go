@@ -1042,7 +1042,9 @@ type Volume struct {
 	// Saved files whose ids a diverged history deleted. Their tombstones from before the recovery are void. From cluster version 3 on.
 	DisputedKeys []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
 	// An operator has waived the promises for the volume, so its disputed keys are served. From cluster version 4 on.
-	IsWaived    bool          `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	IsWaived bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	// From cluster version 4 on.
+	Membership  *Membership   `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
 	Class       *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	ExpiryMarks []*ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	// The stripe from which index replicas read, and the one that is being encoded or verified. From cluster version 4 on.
@@ -1194,6 +1196,13 @@ func (x *Volume) GetIsWaived() bool {
 		return x.IsWaived
 	}
 	return false
+}
+
+func (x *Volume) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 func (x *Volume) GetClass() *VolumeClass {
@@ -1481,6 +1490,8 @@ type SyncResponse struct {
 	HeartbeatRegistration uint64 `protobuf:"varint,7,opt,name=heartbeat_registration,json=heartbeatRegistration,proto3" json:"heartbeat_registration,omitempty"`
 	HeartbeatSequence     uint64 `protobuf:"varint,8,opt,name=heartbeat_sequence,json=heartbeatSequence,proto3" json:"heartbeat_sequence,omitempty"`
 	HeartbeatNonce        uint64 `protobuf:"fixed64,9,opt,name=heartbeat_nonce,json=heartbeatNonce,proto3" json:"heartbeat_nonce,omitempty"`
+	// Every delete above cursor has a coordinator. A later response may omit this although it still holds.
+	PermitsPeerReads bool `protobuf:"varint,90,opt,name=permits_peer_reads,json=permitsPeerReads,proto3" json:"permits_peer_reads,omitempty"`
 	// The cluster version, which is at least the format of every listed volume; 0 means 1.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
@@ -1584,6 +1595,13 @@ func (x *SyncResponse) GetHeartbeatNonce() uint64 {
 		return x.HeartbeatNonce
 	}
 	return 0
+}
+
+func (x *SyncResponse) GetPermitsPeerReads() bool {
+	if x != nil {
+		return x.PermitsPeerReads
+	}
+	return false
 }
 
 func (x *SyncResponse) GetClusterVersion() uint32 {
@@ -2526,6 +2544,10 @@ type DeleteRequest struct {
 	Files []uint64 `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
 	// Only for PersistTombstones: the disk on which the caller expects the replicas, or 0. Release 0.2.0 sends none.
 	ExpectedDisk uint64 `protobuf:"fixed64,2,opt,name=expected_disk,json=expectedDisk,proto3" json:"expected_disk,omitempty"`
+	// Only for Delete, and parallel to files. Cluster version 4 requires them, except for a repeat.
+	Coordinators []*DeleteCoordinator `protobuf:"bytes,3,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// Only for Delete: the files were deleted before, in a part of the log that was lost.
+	IsRepeat bool `protobuf:"varint,4,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2574,6 +2596,20 @@ func (x *DeleteRequest) GetExpectedDisk() uint64 {
 		return x.ExpectedDisk
 	}
 	return 0
+}
+
+func (x *DeleteRequest) GetCoordinators() []*DeleteCoordinator {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
 }
 
 func (x *DeleteRequest) GetSeenHistory() []*history.Position {
@@ -3416,7 +3452,7 @@ var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a,internal/cluster/protocol/registration.proto\x1a&internal/cluster/protocol/stripe.proto\"_\n" +
+	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a,internal/cluster/protocol/registration.proto\x1a&internal/cluster/protocol/stripe.proto\"_\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -3492,7 +3528,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
-	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\x8f\a\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xcc\a\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3510,7 +3546,10 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x122\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x12;\n" +
+	"\n" +
+	"membership\x18Z \x01(\v2\x1b.smalti.protocol.MembershipR\n" +
+	"membership\x122\n" +
 	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +
 	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\x12/\n" +
 	"\x06stripe\x18F \x01(\v2\x17.smalti.protocol.StripeR\x06stripe\x12>\n" +
@@ -3537,7 +3576,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\x12/\n" +
-	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\"\xb9\x04\n" +
+	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\"\xe7\x04\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -3549,7 +3588,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rrestart_count\x18\x06 \x01(\rR\frestartCount\x125\n" +
 	"\x16heartbeat_registration\x18\a \x01(\x04R\x15heartbeatRegistration\x12-\n" +
 	"\x12heartbeat_sequence\x18\b \x01(\x04R\x11heartbeatSequence\x12'\n" +
-	"\x0fheartbeat_nonce\x18\t \x01(\x06R\x0eheartbeatNonce\x12'\n" +
+	"\x0fheartbeat_nonce\x18\t \x01(\x06R\x0eheartbeatNonce\x12,\n" +
+	"\x12permits_peer_reads\x18Z \x01(\bR\x10permitsPeerReads\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\x12/\n" +
 	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\x12=\n" +
@@ -3636,10 +3676,12 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"x\n" +
 	"\x0eCommitResponse\x122\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x87\x01\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xec\x01\n" +
 	"\rDeleteRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
-	"\rexpected_disk\x18\x02 \x01(\x06R\fexpectedDisk\x12;\n" +
+	"\rexpected_disk\x18\x02 \x01(\x06R\fexpectedDisk\x12F\n" +
+	"\fcoordinators\x18\x03 \x03(\v2\".smalti.protocol.DeleteCoordinatorR\fcoordinators\x12\x1b\n" +
+	"\tis_repeat\x18\x04 \x01(\bR\bisRepeat\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x87\x01\n" +
 	"\x11ReportHeldRequest\x125\n" +
 	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\x12;\n" +
@@ -3781,10 +3823,12 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*FencedDisk)(nil),            // 45: smalti.protocol.FencedDisk
 	(*ImportState)(nil),           // 46: smalti.protocol.ImportState
 	(*ImportSettings)(nil),        // 47: smalti.protocol.ImportSettings
-	(*ExpiryMark)(nil),            // 48: smalti.protocol.ExpiryMark
-	(*Stripe)(nil),                // 49: smalti.protocol.Stripe
-	(*Collection)(nil),            // 50: smalti.protocol.Collection
-	(*ShardReport)(nil),           // 51: smalti.protocol.ShardReport
+	(*Membership)(nil),            // 48: smalti.protocol.Membership
+	(*ExpiryMark)(nil),            // 49: smalti.protocol.ExpiryMark
+	(*Stripe)(nil),                // 50: smalti.protocol.Stripe
+	(*Collection)(nil),            // 51: smalti.protocol.Collection
+	(*ShardReport)(nil),           // 52: smalti.protocol.ShardReport
+	(*DeleteCoordinator)(nil),     // 53: smalti.protocol.DeleteCoordinator
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3804,47 +3848,49 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	13, // 14: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
 	46, // 15: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
 	47, // 16: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	40, // 17: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
-	48, // 18: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	49, // 19: smalti.protocol.Volume.stripe:type_name -> smalti.protocol.Stripe
-	49, // 20: smalti.protocol.Volume.pending_stripe:type_name -> smalti.protocol.Stripe
-	3,  // 21: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	42, // 22: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 23: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 24: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	50, // 25: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
-	42, // 26: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 27: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 28: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 29: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	21, // 30: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	19, // 31: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
-	42, // 32: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	51, // 33: smalti.protocol.HeartbeatRequest.shard_report:type_name -> smalti.protocol.ShardReport
-	20, // 34: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
-	15, // 35: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	47, // 36: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	42, // 37: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 38: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	42, // 39: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	42, // 40: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	28, // 41: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	42, // 42: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	29, // 43: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 44: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	32, // 45: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 46: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 47: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 48: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	42, // 49: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 50: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	29, // 51: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 52: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	48, // 17: smalti.protocol.Volume.membership:type_name -> smalti.protocol.Membership
+	40, // 18: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
+	49, // 19: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	50, // 20: smalti.protocol.Volume.stripe:type_name -> smalti.protocol.Stripe
+	50, // 21: smalti.protocol.Volume.pending_stripe:type_name -> smalti.protocol.Stripe
+	3,  // 22: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	42, // 23: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 24: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 25: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	51, // 26: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	42, // 27: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 28: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 29: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 30: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	21, // 31: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	19, // 32: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
+	42, // 33: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	52, // 34: smalti.protocol.HeartbeatRequest.shard_report:type_name -> smalti.protocol.ShardReport
+	20, // 35: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
+	15, // 36: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	47, // 37: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	42, // 38: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 39: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	42, // 40: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	53, // 41: smalti.protocol.DeleteRequest.coordinators:type_name -> smalti.protocol.DeleteCoordinator
+	42, // 42: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	28, // 43: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	42, // 44: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	29, // 45: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 46: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	32, // 47: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 48: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 49: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 50: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	42, // 51: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 52: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	29, // 53: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 54: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3854,6 +3900,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	}
 	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
+	file_internal_cluster_protocol_peer_reads_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
 	file_internal_cluster_protocol_stripe_proto_init()
 	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}

@@ -21,6 +21,8 @@ func (a Answer) Refusal(volume uint32) error {
 	switch a {
 	case Found, NotFound:
 		return nil
+	case RefuseWithoutLog:
+		return rpc.Errorf(rpc.Unavailable, "the replicas of volume %d cannot decide the read without the metadata nodes", volume)
 	case RefuseLost:
 		cause = fmt.Sprintf("the disks of all replicas of volume %d are missing; attach one to a server", volume)
 	case RefuseUnconfirmed:

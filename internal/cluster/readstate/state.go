@@ -83,6 +83,7 @@ const (
 	RefuseIncomplete
 	RefuseDisputed
 	RefuseUncommitted
+	RefuseWithoutLog
 )
 
 // Decide returns the answer for key in a volume with state s.

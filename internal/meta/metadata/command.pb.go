@@ -82,7 +82,7 @@ func (x ConfigureServer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConfigureServer_Action.Descriptor instead.
 func (ConfigureServer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type VolumeChange_Action int32
@@ -170,7 +170,7 @@ func (x VolumeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VolumeChange_Action.Descriptor instead.
 func (VolumeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type DeclareLoss_Step int32
@@ -225,7 +225,7 @@ func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeclareLoss_Step.Descriptor instead.
 func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
@@ -249,6 +249,7 @@ type Command struct {
 	//	*Command_ConfigureImports
 	//	*Command_ChangeImport
 	//	*Command_DeclareLoss
+	//	*Command_SettleMembership
 	//	*Command_ConfigureCollection
 	//	*Command_RecordBackup
 	//	*Command_ChangeRestore
@@ -429,6 +430,15 @@ func (x *Command) GetDeclareLoss() *DeclareLoss {
 	return nil
 }
 
+func (x *Command) GetSettleMembership() *SettleMembership {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SettleMembership); ok {
+			return x.SettleMembership
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetConfigureCollection() *ConfigureCollection {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ConfigureCollection); ok {
@@ -522,6 +532,10 @@ type Command_DeclareLoss struct {
 	DeclareLoss *DeclareLoss `protobuf:"bytes,20,opt,name=declare_loss,json=declareLoss,proto3,oneof"`
 }
 
+type Command_SettleMembership struct {
+	SettleMembership *SettleMembership `protobuf:"bytes,62,opt,name=settle_membership,json=settleMembership,proto3,oneof"`
+}
+
 type Command_ConfigureCollection struct {
 	ConfigureCollection *ConfigureCollection `protobuf:"bytes,50,opt,name=configure_collection,json=configureCollection,proto3,oneof"`
 }
@@ -564,11 +578,112 @@ func (*Command_ChangeImport) isCommand_Kind() {}
 
 func (*Command_DeclareLoss) isCommand_Kind() {}
 
+func (*Command_SettleMembership) isCommand_Kind() {}
+
 func (*Command_ConfigureCollection) isCommand_Kind() {}
 
 func (*Command_RecordBackup) isCommand_Kind() {}
 
 func (*Command_ChangeRestore) isCommand_Kind() {}
+
+// SettleMembership clears the former addresses of the volumes whose last change of membership
+// is final at one of those addresses. Its result is the number of those volumes, as an int.
+type SettleMembership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       []*ServerCursor        `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleMembership) Reset() {
+	*x = SettleMembership{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleMembership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleMembership) ProtoMessage() {}
+
+func (x *SettleMembership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleMembership.ProtoReflect.Descriptor instead.
+func (*SettleMembership) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SettleMembership) GetServers() []*ServerCursor {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+// ServerCursor states that no process at address has applied less of the log than up to cursor.
+type ServerCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerCursor) Reset() {
+	*x = ServerCursor{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerCursor) ProtoMessage() {}
+
+func (x *ServerCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerCursor.ProtoReflect.Descriptor instead.
+func (*ServerCursor) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServerCursor) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ServerCursor) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -585,7 +700,7 @@ type CommitFiles struct {
 
 func (x *CommitFiles) Reset() {
 	*x = CommitFiles{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[1]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +712,7 @@ func (x *CommitFiles) String() string {
 func (*CommitFiles) ProtoMessage() {}
 
 func (x *CommitFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[1]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +725,7 @@ func (x *CommitFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitFiles.ProtoReflect.Descriptor instead.
 func (*CommitFiles) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitFiles) GetVolumes() []uint32 {
@@ -660,7 +775,7 @@ type DeleteFiles struct {
 
 func (x *DeleteFiles) Reset() {
 	*x = DeleteFiles{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +787,7 @@ func (x *DeleteFiles) String() string {
 func (*DeleteFiles) ProtoMessage() {}
 
 func (x *DeleteFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +800,7 @@ func (x *DeleteFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFiles.ProtoReflect.Descriptor instead.
 func (*DeleteFiles) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteFiles) GetVolumes() []uint32 {
@@ -722,7 +837,7 @@ type ReportHeld struct {
 
 func (x *ReportHeld) Reset() {
 	*x = ReportHeld{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +849,7 @@ func (x *ReportHeld) String() string {
 func (*ReportHeld) ProtoMessage() {}
 
 func (x *ReportHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +862,7 @@ func (x *ReportHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportHeld.ProtoReflect.Descriptor instead.
 func (*ReportHeld) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportHeld) GetReplicas() []*protocol.HeldKeys {
@@ -774,7 +889,7 @@ type ReplicaName struct {
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +901,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +914,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaName) GetVolume() uint32 {
@@ -827,7 +942,7 @@ type Heartbeats struct {
 
 func (x *Heartbeats) Reset() {
 	*x = Heartbeats{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +954,7 @@ func (x *Heartbeats) String() string {
 func (*Heartbeats) ProtoMessage() {}
 
 func (x *Heartbeats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +967,7 @@ func (x *Heartbeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeats.ProtoReflect.Descriptor instead.
 func (*Heartbeats) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeats) GetHeartbeats() []*protocol.HeartbeatRequest {
@@ -873,7 +988,7 @@ type RegisterServer struct {
 
 func (x *RegisterServer) Reset() {
 	*x = RegisterServer{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1000,7 @@ func (x *RegisterServer) String() string {
 func (*RegisterServer) ProtoMessage() {}
 
 func (x *RegisterServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1013,7 @@ func (x *RegisterServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterServer.ProtoReflect.Descriptor instead.
 func (*RegisterServer) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterServer) GetRequest() *protocol.RegisterRequest {
@@ -924,7 +1039,7 @@ type ConfigureServer struct {
 
 func (x *ConfigureServer) Reset() {
 	*x = ConfigureServer{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1051,7 @@ func (x *ConfigureServer) String() string {
 func (*ConfigureServer) ProtoMessage() {}
 
 func (x *ConfigureServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1064,7 @@ func (x *ConfigureServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureServer.ProtoReflect.Descriptor instead.
 func (*ConfigureServer) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfigureServer) GetAction() ConfigureServer_Action {
@@ -1000,7 +1115,7 @@ type CreateVolumes struct {
 
 func (x *CreateVolumes) Reset() {
 	*x = CreateVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1127,7 @@ func (x *CreateVolumes) String() string {
 func (*CreateVolumes) ProtoMessage() {}
 
 func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1140,7 @@ func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumes.ProtoReflect.Descriptor instead.
 func (*CreateVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateVolumes) GetExpectedNextVolume() uint32 {
@@ -1055,7 +1170,7 @@ type NewVolume struct {
 
 func (x *NewVolume) Reset() {
 	*x = NewVolume{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1182,7 @@ func (x *NewVolume) String() string {
 func (*NewVolume) ProtoMessage() {}
 
 func (x *NewVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1195,7 @@ func (x *NewVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewVolume.ProtoReflect.Descriptor instead.
 func (*NewVolume) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NewVolume) GetSecret() []byte {
@@ -1126,7 +1241,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1253,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1266,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetServer() uint32 {
@@ -1196,7 +1311,7 @@ type GrantKeyRanges struct {
 
 func (x *GrantKeyRanges) Reset() {
 	*x = GrantKeyRanges{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1323,7 @@ func (x *GrantKeyRanges) String() string {
 func (*GrantKeyRanges) ProtoMessage() {}
 
 func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1336,7 @@ func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantKeyRanges.ProtoReflect.Descriptor instead.
 func (*GrantKeyRanges) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GrantKeyRanges) GetRequests() []*KeyRequest {
@@ -1257,7 +1372,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1384,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1397,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRequest) GetVolume() uint32 {
@@ -1321,7 +1436,7 @@ type ChangeVolumes struct {
 
 func (x *ChangeVolumes) Reset() {
 	*x = ChangeVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1448,7 @@ func (x *ChangeVolumes) String() string {
 func (*ChangeVolumes) ProtoMessage() {}
 
 func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1461,7 @@ func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVolumes.ProtoReflect.Descriptor instead.
 func (*ChangeVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeVolumes) GetChanges() []*VolumeChange {
@@ -1388,7 +1503,7 @@ type VolumeChange struct {
 
 func (x *VolumeChange) Reset() {
 	*x = VolumeChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1515,7 @@ func (x *VolumeChange) String() string {
 func (*VolumeChange) ProtoMessage() {}
 
 func (x *VolumeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1528,7 @@ func (x *VolumeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeChange.ProtoReflect.Descriptor instead.
 func (*VolumeChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VolumeChange) GetAction() VolumeChange_Action {
@@ -1509,7 +1624,7 @@ type ConfigureCluster struct {
 
 func (x *ConfigureCluster) Reset() {
 	*x = ConfigureCluster{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1636,7 @@ func (x *ConfigureCluster) String() string {
 func (*ConfigureCluster) ProtoMessage() {}
 
 func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1649,7 @@ func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCluster.ProtoReflect.Descriptor instead.
 func (*ConfigureCluster) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfigureCluster) GetCompactionPaused() bool {
@@ -1589,7 +1704,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1716,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1729,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaiseVersion) GetClusterVersion() uint32 {
@@ -1657,7 +1772,7 @@ type ConfigureImports struct {
 
 func (x *ConfigureImports) Reset() {
 	*x = ConfigureImports{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1784,7 @@ func (x *ConfigureImports) String() string {
 func (*ConfigureImports) ProtoMessage() {}
 
 func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1797,7 @@ func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureImports.ProtoReflect.Descriptor instead.
 func (*ConfigureImports) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigureImports) GetRequest() *protocol.ConfigureImportsRequest {
@@ -1711,7 +1826,7 @@ type ConfigureCollection struct {
 
 func (x *ConfigureCollection) Reset() {
 	*x = ConfigureCollection{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1838,7 @@ func (x *ConfigureCollection) String() string {
 func (*ConfigureCollection) ProtoMessage() {}
 
 func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1851,7 @@ func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCollection.ProtoReflect.Descriptor instead.
 func (*ConfigureCollection) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfigureCollection) GetRequest() *protocol.ConfigureCollectionRequest {
@@ -1765,7 +1880,7 @@ type ChangeImport struct {
 
 func (x *ChangeImport) Reset() {
 	*x = ChangeImport{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1892,7 @@ func (x *ChangeImport) String() string {
 func (*ChangeImport) ProtoMessage() {}
 
 func (x *ChangeImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1905,7 @@ func (x *ChangeImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeImport.ProtoReflect.Descriptor instead.
 func (*ChangeImport) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeImport) GetRequest() *protocol.ChangeImportRequest {
@@ -1817,7 +1932,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1944,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1957,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordBackup) GetRecord() *protocol.BackupRecord {
@@ -1864,7 +1979,7 @@ type ChangeRestore struct {
 
 func (x *ChangeRestore) Reset() {
 	*x = ChangeRestore{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1991,7 @@ func (x *ChangeRestore) String() string {
 func (*ChangeRestore) ProtoMessage() {}
 
 func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2004,7 @@ func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRestore.ProtoReflect.Descriptor instead.
 func (*ChangeRestore) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeRestore) GetRequest() *protocol.ChangeRestoreRequest {
@@ -1920,7 +2035,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2047,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2060,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -1983,7 +2098,7 @@ type DeclareLoss struct {
 
 func (x *DeclareLoss) Reset() {
 	*x = DeclareLoss{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2110,7 @@ func (x *DeclareLoss) String() string {
 func (*DeclareLoss) ProtoMessage() {}
 
 func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2123,7 @@ func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
 func (*DeclareLoss) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeclareLoss) GetStep() DeclareLoss_Step {
@@ -2043,8 +2158,7 @@ var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xb6\n" +
-	"\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\x88\v\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -2064,11 +2178,17 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestart\x12P\n" +
 	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
 	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImport\x12A\n" +
-	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12Y\n" +
+	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12P\n" +
+	"\x11settle_membership\x18> \x01(\v2!.smalti.metadata.SettleMembershipH\x00R\x10settleMembership\x12Y\n" +
 	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollection\x12D\n" +
 	"\rrecord_backup\x18Z \x01(\v2\x1d.smalti.metadata.RecordBackupH\x00R\frecordBackup\x12G\n" +
 	"\x0echange_restore\x18[ \x01(\v2\x1e.smalti.metadata.ChangeRestoreH\x00R\rchangeRestoreB\x06\n" +
-	"\x04kind\"\xac\x01\n" +
+	"\x04kind\"K\n" +
+	"\x10SettleMembership\x127\n" +
+	"\aservers\x18\x01 \x03(\v2\x1d.smalti.metadata.ServerCursorR\aservers\"@\n" +
+	"\fServerCursor\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
 	"\fword_indexes\x18\x02 \x03(\rR\vwordIndexes\x12\x14\n" +
@@ -2217,91 +2337,95 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
 	(DeclareLoss_Step)(0),                       // 2: smalti.metadata.DeclareLoss.Step
 	(*Command)(nil),                             // 3: smalti.metadata.Command
-	(*CommitFiles)(nil),                         // 4: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),                         // 5: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                          // 6: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),                         // 7: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                          // 8: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),                      // 9: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),                     // 10: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),                       // 11: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                           // 12: smalti.metadata.NewVolume
-	(*Placement)(nil),                           // 13: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                      // 14: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                          // 15: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                       // 16: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                        // 17: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                    // 18: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                        // 19: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                    // 20: smalti.metadata.ConfigureImports
-	(*ConfigureCollection)(nil),                 // 21: smalti.metadata.ConfigureCollection
-	(*ChangeImport)(nil),                        // 22: smalti.metadata.ChangeImport
-	(*RecordBackup)(nil),                        // 23: smalti.metadata.RecordBackup
-	(*ChangeRestore)(nil),                       // 24: smalti.metadata.ChangeRestore
-	(*RecordRestart)(nil),                       // 25: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                         // 26: smalti.metadata.DeclareLoss
-	(*protocol.HeldKeys)(nil),                   // 27: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 28: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 29: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 30: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 31: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 32: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 33: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 34: smalti.protocol.ChangeImportRequest
-	(*protocol.BackupRecord)(nil),               // 35: smalti.protocol.BackupRecord
-	(*protocol.ChangeRestoreRequest)(nil),       // 36: smalti.protocol.ChangeRestoreRequest
+	(*SettleMembership)(nil),                    // 4: smalti.metadata.SettleMembership
+	(*ServerCursor)(nil),                        // 5: smalti.metadata.ServerCursor
+	(*CommitFiles)(nil),                         // 6: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                         // 7: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                          // 8: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                         // 9: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                          // 10: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                      // 11: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                     // 12: smalti.metadata.ConfigureServer
+	(*CreateVolumes)(nil),                       // 13: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                           // 14: smalti.metadata.NewVolume
+	(*Placement)(nil),                           // 15: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                      // 16: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                          // 17: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                       // 18: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                        // 19: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                    // 20: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                        // 21: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                    // 22: smalti.metadata.ConfigureImports
+	(*ConfigureCollection)(nil),                 // 23: smalti.metadata.ConfigureCollection
+	(*ChangeImport)(nil),                        // 24: smalti.metadata.ChangeImport
+	(*RecordBackup)(nil),                        // 25: smalti.metadata.RecordBackup
+	(*ChangeRestore)(nil),                       // 26: smalti.metadata.ChangeRestore
+	(*RecordRestart)(nil),                       // 27: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 28: smalti.metadata.DeclareLoss
+	(*protocol.HeldKeys)(nil),                   // 29: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 30: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 31: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 32: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 33: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 34: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 35: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 36: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 37: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 38: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
-	4,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
-	5,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
-	6,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
-	8,  // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
-	9,  // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
-	10, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
-	11, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
-	14, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
-	16, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
-	18, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	19, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	25, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	20, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	22, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	26, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
-	21, // 15: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
-	23, // 16: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
-	24, // 17: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
-	27, // 18: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	7,  // 19: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	28, // 20: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	29, // 21: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 22: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	12, // 23: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	13, // 24: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	30, // 25: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	15, // 26: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	17, // 27: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 28: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	13, // 29: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	31, // 30: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	32, // 31: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	33, // 32: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	34, // 33: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	12, // 34: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	35, // 35: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
-	36, // 36: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
-	12, // 37: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
-	2,  // 38: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
+	7,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
+	8,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
+	10, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
+	11, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
+	12, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
+	13, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
+	16, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
+	18, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
+	20, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
+	21, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	27, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	22, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	24, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	28, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	4,  // 15: smalti.metadata.Command.settle_membership:type_name -> smalti.metadata.SettleMembership
+	23, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
+	25, // 17: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
+	26, // 18: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
+	5,  // 19: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
+	29, // 20: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	9,  // 21: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	30, // 22: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	31, // 23: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 24: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	14, // 25: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	15, // 26: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	32, // 27: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	17, // 28: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	19, // 29: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 30: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	15, // 31: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	33, // 32: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	34, // 33: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	35, // 34: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	36, // 35: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	14, // 36: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	37, // 37: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	38, // 38: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	14, // 39: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 40: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -2325,19 +2449,20 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ConfigureImports)(nil),
 		(*Command_ChangeImport)(nil),
 		(*Command_DeclareLoss)(nil),
+		(*Command_SettleMembership)(nil),
 		(*Command_ConfigureCollection)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ChangeRestore)(nil),
 	}
-	file_internal_meta_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_meta_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_meta_metadata_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,6 +74,8 @@ type Volume struct {
 	CompactionGrant   uint64
 	// Replicas is sorted by id. It has more than replicaset.VoterCount elements during a move.
 	Replicas []ReplicaPlacement
+	// Membership is immutable, and may be nil.
+	Membership *protocol.Membership
 	// Import is set if the volume is a part of an imported one. It is immutable.
 	Import *protocol.ImportState
 }

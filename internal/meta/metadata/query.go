@@ -139,7 +139,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived,
-		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks,
+		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)

@@ -214,6 +214,7 @@ func (r *restorer) indexVolume(volume *Volume) {
 		r.indexClass(volume, true)
 	}
 	r.indexPart(volume, true)
+	r.unsettled.update(volume, true)
 	if volume.isBusy() {
 		r.busy = append(r.busy, volume.ID)
 	}
@@ -236,7 +237,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 		IsWaived: record.IsWaived, ClearedVoters: record.ClearedVoters,
-		Class: collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks,
+		Class: collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: cloneMembership(record.Membership),
 	}
 	for _, retained := range record.RetainedKeys {
 		volume.clearVoter(retained.Replica, retained.Keys)

@@ -139,21 +139,25 @@ const (
 	Withdrawal_DROP           Withdrawal_Kind = 2
 	// Fencing tokens were superseded. Their finality changes no state, but a server waits for it.
 	Withdrawal_TOKENS Withdrawal_Kind = 3
+	// Cluster version 4 has begun to require a coordinator for each delete.
+	Withdrawal_UNCHECKED_DELETES Withdrawal_Kind = 10
 )
 
 // Enum value maps for Withdrawal_Kind.
 var (
 	Withdrawal_Kind_name = map[int32]string{
-		0: "SEAL",
-		1: "REMOVE_REPLICA",
-		2: "DROP",
-		3: "TOKENS",
+		0:  "SEAL",
+		1:  "REMOVE_REPLICA",
+		2:  "DROP",
+		3:  "TOKENS",
+		10: "UNCHECKED_DELETES",
 	}
 	Withdrawal_Kind_value = map[string]int32{
-		"SEAL":           0,
-		"REMOVE_REPLICA": 1,
-		"DROP":           2,
-		"TOKENS":         3,
+		"SEAL":              0,
+		"REMOVE_REPLICA":    1,
+		"DROP":              2,
+		"TOKENS":            3,
+		"UNCHECKED_DELETES": 10,
 	}
 )
 
@@ -1190,8 +1194,10 @@ type OrderedVolumeRecord struct {
 	ClearedVoters uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
 	RetainedKeys  []*RetainedKeysRecord `protobuf:"bytes,19,rep,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
 	// So are these two.
-	Class         *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
-	ExpiryMarks   []*protocol.ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
+	Class       *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
+	ExpiryMarks []*protocol.ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
+	// From cluster version 4 on.
+	Membership    *protocol.Membership `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,6 +1368,13 @@ func (x *OrderedVolumeRecord) GetClass() *protocol.VolumeClass {
 func (x *OrderedVolumeRecord) GetExpiryMarks() []*protocol.ExpiryMark {
 	if x != nil {
 		return x.ExpiryMarks
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetMembership() *protocol.Membership {
+	if x != nil {
+		return x.Membership
 	}
 	return nil
 }
@@ -1708,7 +1721,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xe1\x06\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\"\xe1\x06\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1749,20 +1762,22 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"hasNoParts\x12\x1b\n" +
 	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x06R\trestoreId\"\xcf\x01\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\"\xe6\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"final_slot\x18\x02 \x01(\x04R\tfinalSlot\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\rR\x06volume\x12\x18\n" +
-	"\areplica\x18\x04 \x01(\rR\areplica\":\n" +
+	"\areplica\x18\x04 \x01(\rR\areplica\"Q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04SEAL\x10\x00\x12\x12\n" +
 	"\x0eREMOVE_REPLICA\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\n" +
 	"\n" +
-	"\x06TOKENS\x10\x03\"\x8f\x01\n" +
+	"\x06TOKENS\x10\x03\x12\x15\n" +
+	"\x11UNCHECKED_DELETES\x10\n" +
+	"\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
 	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\x99\x03\n" +
@@ -1805,7 +1820,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xe8\x06\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xa5\a\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1827,7 +1842,10 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\x12H\n" +
 	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\x122\n" +
 	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +
-	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"B\n" +
+	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\x12;\n" +
+	"\n" +
+	"membership\x18Z \x01(\v2\x1b.smalti.protocol.MembershipR\n" +
+	"membership\"B\n" +
 	"\x12RetainedKeysRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xc8\x01\n" +
@@ -1914,6 +1932,7 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*protocol.ImportState)(nil),      // 27: smalti.protocol.ImportState
 	(*protocol.VolumeClass)(nil),      // 28: smalti.protocol.VolumeClass
 	(*protocol.ExpiryMark)(nil),       // 29: smalti.protocol.ExpiryMark
+	(*protocol.Membership)(nil),       // 30: smalti.protocol.Membership
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -1941,11 +1960,12 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	16, // 22: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
 	28, // 23: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
 	29, // 24: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	30, // 25: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }

@@ -106,7 +106,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
 		IsWaived: volume.IsWaived, ClearedVoters: volume.ClearedVoters,
-		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks,
+		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
 	for _, id := range volume.ListUnclearedVoters() {
 		if keys := volume.RetainedKeys[id]; keys != nil {

@@ -73,6 +73,7 @@ type contents struct {
 	writable        idSet
 	writableByClass map[collection.Class]idSet
 	busy            idSet
+	unsettled       unsettledIndex
 	serverVolumes   map[uint32]idSet
 
 	// Only the goroutine that applies commands uses the remaining fields.
@@ -166,6 +167,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.changeRestore(kind.ChangeRestore)
 	case *Command_DeclareLoss:
 		return apply.advanceDeclaration(kind.DeclareLoss)
+	case *Command_SettleMembership:
+		return apply.settleMembership(kind.SettleMembership)
 	case *Command_RecordRestart:
 		apply.recordRestart(kind.RecordRestart)
 		apply.requireConfirmations(kind.RecordRestart)

@@ -12,6 +12,8 @@ type transition struct {
 	*contents
 	state *State
 	slot  uint64
+	// registrant, unless nil, is the state before the command of the server that it registers.
+	registrant *Server
 }
 
 // publishVolume replaces previous by current, either of which may be nil, and
@@ -26,6 +28,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 		id = current.ID
 		t.volumeCounts[current.State].Add(1)
 	}
+	t.recordMembershipChange(previous, current)
 	t.storeVolume(id, current)
 	if id >= t.nextVolume.Load() {
 		t.nextVolume.Store(id + 1)
@@ -83,6 +86,8 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.writable = t.writable.update(id, current != nil && current.State == Writable)
 	t.indexClass(cmp.Or(current, previous), current != nil && current.State == Writable)
 	t.indexPart(cmp.Or(current, previous), current != nil)
+	t.unsettled.update(previous, false)
+	t.unsettled.update(current, true)
 	t.busy = t.busy.update(id, current != nil && current.isBusy())
 	for _, replica := range previous.getReplicas() {
 		if !slices.ContainsFunc(current.getReplicas(), func(other ReplicaPlacement) bool { return other.Server == replica.Server }) {

@@ -60,7 +60,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 		return nil, ErrConflict
 	}
 
-	t.nextServer = max(t.nextServer, server.ID+1)
+	t.nextServer, t.registrant = max(t.nextServer, server.ID+1), previous
 	for _, other := range displaced {
 		// It is not at its address. If it still runs, it renews its registration, and has its disks again.
 		t.displaceServer(other.clone())

@@ -70,6 +70,9 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 		settings.Revision++ // The catalogs carry it to a rebuild.
 		t.importSettings.Store(settings)
 	}
+	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
+		t.withdraw(Withdrawal_UNCHECKED_DELETES, 0, 0)
+	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()
 	return nil

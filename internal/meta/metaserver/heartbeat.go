@@ -121,6 +121,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		return
 	}
 	s.metrics.heartbeats.Add(float64(len(calls)))
+	s.startSettling(calls)
 	members, settings := s.listMembers(), s.state.Settings()
 	for index, call := range calls {
 		s.confirmation.RecordHeartbeat(call.request.Server)

@@ -32,6 +32,9 @@ func (s *Server) registerMetrics() {
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_metadata_unsettled_volumes", Help: "Volumes whose replicas have changed, and none of whose former servers has confirmed that.",
+	}, func() float64 { return float64(s.state.CountUnsettledVolumes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_metadata_prefetched_keys", Help: "Granted keys that this node can assign without an ordered command.",
 	}, func() float64 { return float64(s.keys.Unconstrained.CountKeys()) })
 }

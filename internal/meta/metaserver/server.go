@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,7 @@ type Server struct {
 	confirmation *confirmation.Service
 
 	heartbeats     *heartbeatQueue
+	isSettling     atomic.Bool
 	reports        reportSchedule
 	refusals       refusalTable
 	assignLimiter  *admission.AssignLimiter
@@ -124,6 +126,7 @@ func (s *Server) registerProcedures() {
 	server := s.environment.RPC
 	s.registerImportProcedures(server)
 	s.registerLossProcedures(server)
+	s.registerPeerReadProcedures(server)
 	s.registerCollectionProcedures(server)
 	s.registerBackupProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)

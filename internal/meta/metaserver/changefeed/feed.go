@@ -179,6 +179,7 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 		}
 		response.Volumes = append(response.Volumes, encoded)
 	}
+	response.PermitsPeerReads = f.lastOrderedSlot <= f.index && f.PermitsPeerReads()
 	response.PendingDeletes = f.listPendingDeletes(server, cursor, conflicts)
 	return response
 }

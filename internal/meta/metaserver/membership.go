@@ -1,0 +1,84 @@
+package metaserver
+
+import (
+	"context"
+	"hash/fnv"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+func (s *Server) registerPeerReadProcedures(server *rpc.Server) {
+	protocol.ListServerAddresses.Handle(server, s.serveListServerAddresses)
+	protocol.ConfirmStopped.Handle(server, s.serveConfirmStopped)
+}
+
+// startSettling proposes the settlement of the volumes that wait for one of the senders of calls. It does not
+// block, and ignores a failure, since the next heartbeat repeats it.
+func (s *Server) startSettling(calls []heartbeatCall) {
+	command := new(metadata.SettleMembership)
+	for _, call := range calls {
+		// Under another registration, the sender may be at another address.
+		if server := s.state.Server(call.request.Server); server != nil && server.Registration == call.request.Registration {
+			if cursor := (&metadata.ServerCursor{Address: server.Location.Address, Cursor: call.request.Cursor}); s.state.CountSettleableVolumes(cursor) > 0 {
+				command.Servers = append(command.Servers, cursor)
+			}
+		}
+	}
+	if len(command.Servers) > 0 && s.confirmation.IsHistoryConfirmed() && !s.isSettling.Swap(true) {
+		s.log.StartProposal(metadata.NewProposal(command), func(replog.Result, error) { s.isSettling.Store(false) })
+	}
+}
+
+func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.ServerAddresses) (*protocol.ConfirmStoppedResponse, error) {
+	if err := checkReportSize(request); err != nil {
+		return nil, err
+	}
+	read, err := s.runReadRound(ctx)
+	if err == nil {
+		err = read.waitForAll(ctx)
+	}
+	if err == nil {
+		err = s.state.CheckFinalized()
+	}
+	if err != nil {
+		return nil, err
+	}
+	awaited, command := s.state.ListFormerAddresses(), new(metadata.SettleMembership)
+	for _, address := range request.Addresses {
+		if slices.Contains(awaited, address) {
+			// A delayed command must not settle a later change.
+			command.Servers = append(command.Servers, &metadata.ServerCursor{Address: address, Cursor: s.state.Index()})
+		}
+	}
+	if len(command.Servers) == 0 && len(awaited) > 0 {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "no volume waits for one of %q; volumes wait for %s", request.Addresses, strings.Join(awaited, " "))
+	} else if len(command.Servers) == 0 {
+		return new(protocol.ConfirmStoppedResponse), nil
+	}
+	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if err != nil {
+		return nil, err
+	}
+	volumeCount, _ := result.Value.(int)
+	return &protocol.ConfirmStoppedResponse{VolumeCount: uint32(min(volumeCount, math.MaxInt32))}, nil
+}
+
+func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
+	response, hash := new(protocol.ServerAddresses), fnv.New64a()
+	for _, server := range s.state.Servers() {
+		if !server.Removed {
+			response.Addresses = append(response.Addresses, server.Location.Address)
+			_, _ = hash.Write([]byte(server.Location.Address + "\n")) // It never fails.
+		}
+	}
+	if response.Digest = hash.Sum64(); response.Digest == request.Digest {
+		response.Addresses = nil
+	}
+	return response, nil
+}
