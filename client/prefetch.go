@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 	// minPrefetchCount is the demand per period below which every upload assigns its own id.
 	minPrefetchCount = 8
 	// maxPrefetchedAge bounds how long uploads go to a volume that gets no more assigns.
-	maxPrefetchedAge = 4 * prefetchPeriod
+	maxPrefetchedAge = timeouts.Prefetch
 )
 
 // prefetcher keeps assigned ids ready while small uploads are frequent, which takes

@@ -2,6 +2,9 @@ package collections
 
 import (
 	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -59,16 +62,16 @@ func TestCollectionsSurviveRebuild(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.runCollectionCommand("create", "unused", "--quota", "5GB", "--ttl", "1h")
+	s.runCollectionCommand("set", "default", "--cache-max-age", "1h")
 	s.runCollectionCommand("create", "albums", "--private")
 	id := s.uploadFile(s.metadata, "collection=albums", secretText+secretText+secretText)
 	object, err := s.store.WithCollection(protocol.ObjectCollection).Upload(t.Context(), strings.NewReader(secretText), client.Attributes{})
 	require.NoError(t, err)
-	startTime := time.Now()
-	expiring, lasting := s.uploadFile(s.metadata, "ttl=3s", "a"), s.uploadFile(s.metadata, "ttl=1h", "b")
 	revokedKey, key := s.runCollectionCommand("key", "albums"), s.runCollectionCommand("key", "albums", "--replace")
-
-	cluster.Kill(s.MetadataNodes...)
-	cluster.Kill(s.VolumeServers...)
+	startTime := time.Now()
+	expiring, lasting := s.uploadFile(s.metadata, "ttl=3s", "a"), s.uploadFile(s.metadata, "ttl=1m", "b")
+	endTime := time.Now()
+	cluster.Kill(slices.Concat(s.VolumeServers, s.MetadataNodes)...)
 	for _, node := range s.MetadataNodes {
 		node.WipeDisk()
 	}
@@ -78,7 +81,6 @@ func TestCollectionsSurviveRebuild(t *testing.T) {
 		return s.NewCommand("admin", "recover", "--yes", "--inventory", s.WriteInventory()).Run() == nil
 	})
 	cluster.WaitUntilReady(s.Nodes()...)
-	rebuildTime := time.Now()
 
 	cluster.WaitUntil(t, time.Minute, "the files are readable", func() bool {
 		_, err := s.readFile(s.store.WithReadToken(s.signToken(key, id, time.Hour)), id)
@@ -89,6 +91,9 @@ func TestCollectionsSurviveRebuild(t *testing.T) {
 	s.requireOnAllPaths(id, s.signToken(revokedKey, id, time.Hour), "", http.StatusUnauthorized)
 	require.Equal(t, listedCollection{Name: "unused", QuotaBytes: 5e9, TTLSeconds: 3600}, s.listCollections()["unused"])
 	s.requireOnAllPaths(s.uploadFile(s.gateway, "collection=albums", secretText), "", "", http.StatusUnauthorized)
-	// The catalogs may have lacked the mark of so recent a file, whose ttl then starts again.
-	s.requireExpiry(expiring, startTime, rebuildTime)
+	s.requireExpiry(expiring, startTime, endTime)
+	// A file whose expiry the rebuild lacked would get a new ttl, or no cache lifetime until then.
+	maxAge, err := strconv.Atoi(regexp.MustCompile(`[0-9]+`).FindString(s.sendRequest("GET", s.gateway.URL("/"+lasting), "").header.Get("Cache-Control")))
+	require.NoError(t, err)
+	require.InDelta(t, (time.Minute - time.Since(endTime)).Seconds(), maxAge, expiryTolerance.Seconds())
 }

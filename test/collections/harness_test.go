@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,4 +120,30 @@ func (s *site) readFile(store *client.Client, id string) (string, error) {
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	return string(content), err
+}
+
+// rebuildMetadata repeats the command until all other servers have announced themselves.
+func (s *site) rebuildMetadata(absent ...*cluster.Node) {
+	arguments := []string{"admin", "recover", "--yes", "--inventory", s.WriteInventory()}
+	for _, server := range absent {
+		arguments = append(arguments, "--absent", server.Address)
+	}
+	cluster.WaitUntil(s.t, time.Minute, "all running servers answer", func() bool {
+		var plan struct{ ServerCount int }
+		output, _ := s.NewCommand("admin", "recover", "--json").Output()
+		return json.Unmarshal(output, &plan) == nil && plan.ServerCount == len(s.VolumeServers)-len(absent)
+	})
+	s.RunCommand(arguments...)
+}
+
+// hasStoredText reports whether each node has text in its catalog.
+func (s *site) hasStoredText(nodes []*cluster.Node, text string) bool {
+	return !slices.ContainsFunc(nodes, func(node *cluster.Node) bool {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*volumes"))
+		require.NoError(s.t, err)
+		return !slices.ContainsFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path) // The server may have renamed it.
+			return strings.Contains(string(content), text)
+		})
+	})
 }

@@ -40,7 +40,11 @@ func TestRestoreAfterTheLossOfAllDisks(t *testing.T) {
 	a.putObject("in checkpoint", "1")
 	a.waitUntilArchived(c)
 	a.putObject("in journal", "2")
-	point := a.waitUntilArchived(c)
+	c.RunCommand("admin", "access-key", "create", "--id", "revoked")
+	a.waitUntilArchived(c)
+	c.RunCommand("admin", "access-key", "delete", "revoked")
+	point, err := archive.ParsePoint(listRestorePoints(t, c)[0])
+	require.NoError(t, err)
 	orphan := a.putObject("after the point", "3")
 
 	requireFailure(t, c, "is a member of the running index", listBootstrapArguments(c.IndexNodes[0])...)
@@ -64,6 +68,7 @@ func TestRestoreAfterTheLossOfAllDisks(t *testing.T) {
 
 	require.Equal(t, []string{"1", "2", ""}, []string{a.getObject("in checkpoint"), a.getObject("in journal"), a.getObject("after the point")})
 	require.Contains(t, string(c.RunCommand("admin", "access-key", "list")), c.S3AccessKey)
+	require.NotContains(t, string(c.RunCommand("admin", "access-key", "list")), "revoked")
 	a.putObject("after the restore", "4")
 	require.Greater(t, a.waitUntilArchived(c).HistoryID, point.HistoryID)
 

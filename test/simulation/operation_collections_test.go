@@ -92,6 +92,10 @@ var _ = register(&operations,
 	operation{name: "read a private or expiring file", weight: 2, run: func(s *simulation) bool {
 		return len(s.collections.files) > 0 && s.readClassFile(drawElement(s, s.collections.files)).isSuccess()
 	}},
+	operation{name: "read with an expired token", weight: 1, run: func(s *simulation) bool {
+		private := slices.DeleteFunc(slices.Clone(s.collections.files), func(f *classFile) bool { return !f.isPrivate })
+		return len(private) > 0 && s.readWithExpiredToken(drawElement(s, private))
+	}},
 )
 
 var _ = register(&faults, fault{name: "replace a read key", severity: tolerated, inject: func(s *simulation, _ *machine) bool {
@@ -168,12 +172,36 @@ func (s *simulation) drawReadToken(f *classFile) (token string, isValid bool) {
 			f.token, f.issuedTime = token, harness.GetElapsed()
 		}
 	}
-	// A replacement is on two volume servers when it is acknowledged, and a disaster may lose two.
-	return f.token, f.token != "" && (f.issuedTime >= s.collections.replacementTime || s.maxSeverity == disaster)
+	return f.token, f.token != "" && f.issuedTime >= s.collections.replacementTime
 }
 
 func (s *simulation) readClassFile(f *classFile) *answer {
 	token, isValid := s.drawReadToken(f)
+	return s.readWithToken(f, token, func() bool { return isValid })
+}
+
+// readWithExpiredToken reports whether the read got 401.
+func (s *simulation) readWithExpiredToken(f *classFile) bool {
+	// The leeway covers the rounding of the expiry, and clocks that agree within a second.
+	const lifetime, leeway = time.Second, 3 * time.Second
+	var token string
+	startTime, a := harness.GetElapsed(), newAnswer(lookupRequest, goClientRoute, nil)
+	s.callGoClient(a, http.StatusOK, func(ctx context.Context) (err error) {
+		token, err = s.goClient.IssueReadToken(ctx, f.id, lifetime)
+		return err
+	})
+	if !s.recordClassAnswer(a).isSuccess() {
+		return false
+	}
+	s.sleep(lifetime + leeway)
+	return s.readWithToken(f, token, func() bool {
+		s.recordWrongClocks()
+		return s.collections.wrongMajorityTime >= startTime-time.Second
+	}).status == http.StatusUnauthorized
+}
+
+// readWithToken calls mayBeValid after the answer.
+func (s *simulation) readWithToken(f *classFile, token string, mayBeValid func() bool) *answer {
 	a, wasGone := newAnswer(readRequest, s.drawRoute(new(file)), nil), f.isGone
 	var data []byte
 	if a.route == goClientRoute {
@@ -190,7 +218,7 @@ func (s *simulation) readClassFile(f *classFile) *answer {
 	}
 	s.recordClassAnswer(a)
 	violation := s.findExpiryViolation(f, a, wasGone)
-	if a.isSuccess() && (!isValid || string(data) != f.content) {
+	if a.isSuccess() && (!mayBeValid() || string(data) != f.content) {
 		violation = "a file is served without a valid token, or with other content"
 	}
 	if violation != "" {

@@ -14,4 +14,6 @@ const (
 	Ping = Request / 7
 	// LastStep is the least time that an upload allows for its call to the metadata nodes.
 	LastStep = 2 * Ping
+	// Prefetch is how long a Go client keeps an id that it has assigned ahead of an upload.
+	Prefetch = 200 * time.Millisecond
 )

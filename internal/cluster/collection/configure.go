@@ -60,6 +60,9 @@ func applyOptionalSettings(settings *protocol.Collection, request *protocol.Conf
 	settings.TtlSeconds = *cmp.Or(request.TtlSeconds, &settings.TtlSeconds)
 	settings.QuotaBytes = *cmp.Or(request.QuotaBytes, &settings.QuotaBytes)
 	settings.CacheMaxAgeSeconds = cmp.Or(request.CacheMaxAgeSeconds, settings.CacheMaxAgeSeconds)
+	if request.ResetsCacheMaxAge {
+		settings.CacheMaxAgeSeconds = nil
+	}
 }
 
 func checkSettings(settings *protocol.Collection) error {

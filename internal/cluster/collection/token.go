@@ -82,7 +82,7 @@ func VerifyReadToken(readKey, token string, now time.Time) (ReadClaims, error) {
 	case readKey == "" || !hmac.Equal(signature, computeSignature(readKey, token[:signedLength])):
 		return ReadClaims{}, errors.New("the read token was not signed with the current key of the file's collection")
 	case !now.Before(claims.ExpiresAt):
-		return ReadClaims{}, fmt.Errorf("the read token expired at %s; this node's clock reads %s", claims.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		return ReadClaims{}, fmt.Errorf("the read token expired at %s; the cluster's clock reads %s", claims.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return claims, nil
 }

@@ -30,7 +30,11 @@ var (
 	IssueReadToken      = rpc.Declare[IssueReadTokenRequest, IssueReadTokenResponse](433, "IssueReadToken", rpc.RoleClient)
 	ReadClock           = rpc.Declare[Empty, ClockReading](434, "ReadClock", rpc.RoleNode)
 	ExpireFile          = rpc.Declare[ExpireFileRequest, Empty](435, "ExpireFile", rpc.RoleNode)
+	ReadClockBounds     = rpc.Declare[Empty, ClockBounds](436, "ReadClockBounds", rpc.RoleNode)
 )
+
+// PersistExpiry is served by volume servers.
+var PersistExpiry = rpc.Declare[PersistExpiryRequest, Empty](437, "PersistExpiry", rpc.RoleNode)
 
 // RequiresLog reports whether the files of the volume are private or expire. Only a
 // majority of the metadata nodes can tell whether such a file may still be read.

@@ -252,8 +252,10 @@ type ConfigureCollectionRequest struct {
 	ReadKey string `protobuf:"bytes,7,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
 	// Without creates: the key that read_key replaces, so that a delayed copy of the request cannot restore a revoked key.
 	PreviousReadKey string `protobuf:"bytes,8,opt,name=previous_read_key,json=previousReadKey,proto3" json:"previous_read_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Removes cache_max_age_seconds from the settings.
+	ResetsCacheMaxAge bool `protobuf:"varint,9,opt,name=resets_cache_max_age,json=resetsCacheMaxAge,proto3" json:"resets_cache_max_age,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfigureCollectionRequest) Reset() {
@@ -340,6 +342,13 @@ func (x *ConfigureCollectionRequest) GetPreviousReadKey() string {
 		return x.PreviousReadKey
 	}
 	return ""
+}
+
+func (x *ConfigureCollectionRequest) GetResetsCacheMaxAge() bool {
+	if x != nil {
+		return x.ResetsCacheMaxAge
+	}
+	return false
 }
 
 type CollectionName struct {
@@ -695,6 +704,112 @@ func (x *ExpireFileRequest) GetFile() uint64 {
 	return 0
 }
 
+// ClockBounds is the time according to a majority of the metadata nodes.
+type ClockBounds struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	EarliestUnixNanoseconds int64                  `protobuf:"varint,1,opt,name=earliest_unix_nanoseconds,json=earliestUnixNanoseconds,proto3" json:"earliest_unix_nanoseconds,omitempty"`
+	LatestUnixNanoseconds   int64                  `protobuf:"varint,2,opt,name=latest_unix_nanoseconds,json=latestUnixNanoseconds,proto3" json:"latest_unix_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ClockBounds) Reset() {
+	*x = ClockBounds{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockBounds) ProtoMessage() {}
+
+func (x *ClockBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockBounds.ProtoReflect.Descriptor instead.
+func (*ClockBounds) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClockBounds) GetEarliestUnixNanoseconds() int64 {
+	if x != nil {
+		return x.EarliestUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *ClockBounds) GetLatestUnixNanoseconds() int64 {
+	if x != nil {
+		return x.LatestUnixNanoseconds
+	}
+	return 0
+}
+
+// PersistExpiryRequest succeeds once the replica's catalog has synced the expiry of the keys below end_key.
+type PersistExpiryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	EndKey        uint32                 `protobuf:"varint,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersistExpiryRequest) Reset() {
+	*x = PersistExpiryRequest{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistExpiryRequest) ProtoMessage() {}
+
+func (x *PersistExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistExpiryRequest.ProtoReflect.Descriptor instead.
+func (*PersistExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PersistExpiryRequest) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *PersistExpiryRequest) GetEndKey() uint32 {
+	if x != nil {
+		return x.EndKey
+	}
+	return 0
+}
+
 var File_internal_cluster_protocol_collection_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
@@ -724,7 +839,7 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryMark\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\rR\x06endKey\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xee\x02\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\x9f\x03\n" +
 	"\x1aConfigureCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreates\x18\x02 \x01(\bR\acreates\x12\x1d\n" +
@@ -736,7 +851,8 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"quotaBytes\x88\x01\x01\x126\n" +
 	"\x15cache_max_age_seconds\x18\x06 \x01(\rH\x02R\x12cacheMaxAgeSeconds\x88\x01\x01\x12\x19\n" +
 	"\bread_key\x18\a \x01(\tR\areadKey\x12*\n" +
-	"\x11previous_read_key\x18\b \x01(\tR\x0fpreviousReadKeyB\x0e\n" +
+	"\x11previous_read_key\x18\b \x01(\tR\x0fpreviousReadKey\x12/\n" +
+	"\x14resets_cache_max_age\x18\t \x01(\bR\x11resetsCacheMaxAgeB\x0e\n" +
 	"\f_ttl_secondsB\x0e\n" +
 	"\f_quota_bytesB\x18\n" +
 	"\x16_cache_max_age_seconds\"$\n" +
@@ -760,7 +876,13 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\fClockReading\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\"'\n" +
 	"\x11ExpireFileRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\x06R\x04fileB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x04file\x18\x01 \x01(\x06R\x04file\"\x81\x01\n" +
+	"\vClockBounds\x12:\n" +
+	"\x19earliest_unix_nanoseconds\x18\x01 \x01(\x03R\x17earliestUnixNanoseconds\x126\n" +
+	"\x17latest_unix_nanoseconds\x18\x02 \x01(\x03R\x15latestUnixNanoseconds\"G\n" +
+	"\x14PersistExpiryRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\rR\x06endKeyB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_collection_proto_rawDescOnce sync.Once
@@ -774,7 +896,7 @@ func file_internal_cluster_protocol_collection_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_collection_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_protocol_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_protocol_collection_proto_goTypes = []any{
 	(*Collection)(nil),                 // 0: smalti.protocol.Collection
 	(*VolumeClass)(nil),                // 1: smalti.protocol.VolumeClass
@@ -787,6 +909,8 @@ var file_internal_cluster_protocol_collection_proto_goTypes = []any{
 	(*IssueReadTokenResponse)(nil),     // 8: smalti.protocol.IssueReadTokenResponse
 	(*ClockReading)(nil),               // 9: smalti.protocol.ClockReading
 	(*ExpireFileRequest)(nil),          // 10: smalti.protocol.ExpireFileRequest
+	(*ClockBounds)(nil),                // 11: smalti.protocol.ClockBounds
+	(*PersistExpiryRequest)(nil),       // 12: smalti.protocol.PersistExpiryRequest
 }
 var file_internal_cluster_protocol_collection_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
@@ -811,7 +935,7 @@ func file_internal_cluster_protocol_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_collection_proto_rawDesc), len(file_internal_cluster_protocol_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

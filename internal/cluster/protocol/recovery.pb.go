@@ -1241,8 +1241,10 @@ type RecoveryPlan struct {
 	PartialVolumeCount uint64 `protobuf:"varint,24,opt,name=partial_volume_count,json=partialVolumeCount,proto3" json:"partial_volume_count,omitempty"`
 	// Descriptions of the sources that were left out because their loss was declared.
 	ExcludedSources []string `protobuf:"bytes,25,rep,name=excluded_sources,json=excludedSources,proto3" json:"excluded_sources,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The absent servers may be the only ones with a revocation, so the rebuild replaces all read keys and revokes all named tokens.
+	ReplacesCredentials bool `protobuf:"varint,50,opt,name=replaces_credentials,json=replacesCredentials,proto3" json:"replaces_credentials,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -1434,6 +1436,13 @@ func (x *RecoveryPlan) GetExcludedSources() []string {
 		return x.ExcludedSources
 	}
 	return nil
+}
+
+func (x *RecoveryPlan) GetReplacesCredentials() bool {
+	if x != nil {
+		return x.ReplacesCredentials
+	}
+	return false
 }
 
 type CheckPositionsRequest struct {
@@ -1866,7 +1875,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xab\a\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xde\a\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1892,7 +1901,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x0erestored_nodes\x18\x16 \x03(\tR\rrestoredNodes\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
 	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
-	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSourcesJ\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"O\n" +
+	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSources\x121\n" +
+	"\x14replaces_credentials\x182 \x01(\bR\x13replacesCredentialsJ\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +

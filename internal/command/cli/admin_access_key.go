@@ -134,11 +134,15 @@ type deleteAccessKeyCommand struct {
 	ID string `arg:"" help:"Id of the access key."`
 }
 
-func (c *deleteAccessKeyCommand) Run(ctx context.Context, s *adminSession) error {
+func (c *deleteAccessKeyCommand) Run(ctx context.Context, s *adminSession, admin *AdminCommand) error {
 	id := strings.TrimSpace(c.ID)
 	result, err := s.applyIndexOperation(ctx, &schema.Operation{Kind: &schema.Operation_DeleteAccessKey{DeleteAccessKey: &schema.DeleteAccessKey{Id: id}}})
 	if err != nil {
 		return err
+	}
+	// The wait also follows NO_SUCH_ACCESS_KEY, since the command may repeat one whose wait has failed.
+	if err := s.waitUntilIndexArchived(ctx, admin); err != nil {
+		return fmt.Errorf("access key %q is refused, but a restore of the index may undo that; repeat the command, since %w", id, err)
 	}
 	if result.Status != schema.Status_OK {
 		return rpc.Errorf(rpc.NotFound, "access key %q does not exist", id)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -64,12 +65,12 @@ type setBucketCommand struct {
 	Private bool   `env:"-" xor:"access" required:"" help:"Require an access key for every request."`
 }
 
-func (c *setBucketCommand) Run(ctx context.Context, s *adminSession) error {
-	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
+func (c *setBucketCommand) Run(ctx context.Context, s *adminSession, admin *AdminCommand) error {
+	queryCtx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
 	name := strings.TrimSpace(c.Name)
 	errNotFound := rpc.Errorf(rpc.NotFound, "bucket %q does not exist", name)
-	found, err := s.connectToIndex().RunQuery(ctx, &schema.Query{Kind: &schema.Query_GetBucket{GetBucket: &schema.GetBucket{Name: name}}})
+	found, err := s.connectToIndex().RunQuery(queryCtx, &schema.Query{Kind: &schema.Query_GetBucket{GetBucket: &schema.GetBucket{Name: name}}})
 	if err != nil {
 		return err
 	} else if found.Status != schema.Status_OK {
@@ -81,6 +82,11 @@ func (c *setBucketCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	} else if result.Status != schema.Status_OK {
 		return errNotFound
+	}
+	if c.Private {
+		if err := s.waitUntilIndexArchived(ctx, admin); err != nil {
+			return fmt.Errorf("bucket %q is private, but a restore of the index may undo that; repeat the command, since %w", name, err)
+		}
 	}
 	return s.printConfirmation("Bucket %s is %s.", name, formatBucketAccess(c.Public))
 }

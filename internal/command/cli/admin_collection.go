@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,6 +27,19 @@ func (s *seconds) UnmarshalText(text []byte) error {
 
 func (s seconds) toDuration() time.Duration { return time.Duration(s) * time.Second }
 
+// cacheMaxAge is seconds, or "default" for the setting of the nodes.
+type cacheMaxAge struct {
+	seconds *seconds // nil for "default"
+}
+
+func (c *cacheMaxAge) UnmarshalText(text []byte) error {
+	if strings.EqualFold(strings.TrimSpace(string(text)), "default") {
+		return nil
+	}
+	c.seconds = new(seconds)
+	return c.seconds.UnmarshalText(text)
+}
+
 type collectionCommand struct {
 	Create createCollectionCommand `cmd:"" help:"Create a collection."`
 	Set    setCollectionCommand    `cmd:"" help:"Change the settings of a collection."`
@@ -45,11 +59,14 @@ type collectionFlags struct {
 	Name        string       `arg:"" help:"Name of the collection."`
 	TTL         *seconds     `name:"ttl" env:"-" placeholder:"DURATION" help:"Delete each file this long after its assign, such as 90s or 30d; 0 for never. Earlier files keep their expiry."`
 	Quota       *config.Size `env:"-" placeholder:"SIZE" help:"Refuse assigns once the live files have this size; 0 for no limit."`
-	CacheMaxAge *seconds     `env:"-" placeholder:"DURATION" help:"How long a cache may keep a file. It replaces the setting of the nodes."`
+	CacheMaxAge *cacheMaxAge `env:"-" placeholder:"DURATION" help:"How long a cache may keep a file. It replaces the setting of the nodes; \"default\" restores that."`
 }
 
 func (f *collectionFlags) buildRequest() *protocol.ConfigureCollectionRequest {
-	request := &protocol.ConfigureCollectionRequest{Name: f.Name, TtlSeconds: (*uint32)(f.TTL), CacheMaxAgeSeconds: (*uint32)(f.CacheMaxAge)}
+	request := &protocol.ConfigureCollectionRequest{Name: f.Name, TtlSeconds: (*uint32)(f.TTL)}
+	if f.CacheMaxAge != nil {
+		request.CacheMaxAgeSeconds, request.ResetsCacheMaxAge = (*uint32)(f.CacheMaxAge.seconds), f.CacheMaxAge.seconds == nil
+	}
 	if f.Quota != nil {
 		request.QuotaBytes = new(uint64(*f.Quota))
 	}

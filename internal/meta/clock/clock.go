@@ -10,23 +10,15 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-const (
-	// Bounds that differ by more than maxSpread wait stragglerTimeout for the remaining clocks.
-	maxSpread        = time.Second
-	stragglerTimeout = timeouts.Ping
-)
+// stragglerTimeout is how long imprecise bounds wait for the remaining clocks.
+const stragglerTimeout = timeouts.Ping
 
-// Bounds hold if the clocks of a majority of all nodes are right, whichever nodes have answered.
-type Bounds struct {
-	// Earliest is not after the end of the call that returned it, and Latest is not before its start.
-	Earliest, Latest time.Time
-}
-
-// IsPrecise reports whether the bounds agree within a second.
-func (b Bounds) IsPrecise() bool { return b.Latest.Sub(b.Earliest) <= maxSpread }
+// Bounds is the result of a round of calls.
+type Bounds = timebounds.Bounds
 
 // computeBounds needs at least majorityCount readings, which it sorts. Any majorityCount of them include a right one.
 func computeBounds(readings []time.Time, majorityCount int) Bounds {
@@ -41,7 +33,7 @@ type Quorum struct {
 	rounds      async.Coalescer[[]func(Bounds, error)]
 }
 
-// NewQuorum returns a Quorum, and serves the readings of readClock to the other nodes.
+// NewQuorum returns a Quorum, and serves the readings of readClock to the other nodes, and its bounds to the volume servers.
 func NewQuorum(server *rpc.Server, peers *rpc.Pool, listMembers func() []string, readClock func() time.Time) *Quorum {
 	protocol.ReadClock.HandleInline(server, func(_ *protocol.Empty, responder rpc.Responder[protocol.ClockReading]) {
 		responder.Reply(&protocol.ClockReading{UnixNanoseconds: readClock().UnixNano()}, nil)
@@ -54,6 +46,10 @@ func NewQuorum(server *rpc.Server, peers *rpc.Pool, listMembers func() []string,
 			callback(bounds, err)
 		}
 	}
+	protocol.ReadClockBounds.Handle(server, func(ctx context.Context, _ *protocol.Empty) (*protocol.ClockBounds, error) {
+		bounds, err := q.ReadBounds(ctx)
+		return &protocol.ClockBounds{EarliestUnixNanoseconds: bounds.Earliest.UnixNano(), LatestUnixNanoseconds: bounds.Latest.UnixNano()}, err
+	})
 	return q
 }
 

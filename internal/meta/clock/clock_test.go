@@ -24,7 +24,7 @@ func TestBoundsHoldWithAnyWrongMinority(t *testing.T) {
 		bounds := computeBounds(readings, 3)
 		require.False(t, bounds.Earliest.After(now) || bounds.Latest.Before(now), readings)
 		if len(readings)-wrongCount >= 3 {
-			require.Equal(t, Bounds{now, now}, bounds)
+			require.Equal(t, Bounds{Earliest: now, Latest: now}, bounds)
 		}
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -26,7 +29,26 @@ func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol
 	if err := s.configureCollection(ctx, request); err != nil {
 		return nil, err
 	}
-	return s.state.Collections().Find(name), s.persistSettings(ctx)
+	settings, changeTime := s.state.Collections().Find(name), time.Now()
+	if err := s.persistCollections(ctx); err != nil {
+		return nil, err
+	}
+	if request.TtlSeconds != nil && !request.Creates && !async.Sleep(ctx, time.Until(changeTime.Add(maxAssignAge))) {
+		return nil, ctx.Err()
+	}
+	return settings, nil
+}
+
+// maxAssignAge bounds the time from an assign's read of the settings until a Go client or a gateway returns the prefetched id.
+const maxAssignAge = timeouts.Promised + timeouts.Prefetch
+
+// persistCollections returns once a rebuild either finds the current settings, or knows that it may lack them.
+func (s *Server) persistCollections(ctx context.Context) error {
+	servers := s.state.Servers()
+	if err := s.persistCatalogs(ctx, servers, replicaset.GetRevocationQuorum(len(servers)), true); err != nil {
+		return rpc.Errorf(rpc.Conflict, "the change is in effect, but a rebuild may undo it; repeat the command, since %v", err)
+	}
+	return nil
 }
 
 func (s *Server) configureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) error {

@@ -48,7 +48,11 @@ func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.Issu
 	case collection.IsReserved(class.Collection):
 		return nil, rpc.Errorf(rpc.PermissionDenied, "file %v is in the reserved collection %q, which has no read tokens", id, class.Collection)
 	}
+	now, err := s.clock.ReadBounds(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// The expiry is rounded up, so the token is valid for its whole lifetime.
-	expiresAt := time.Now().Add(time.Duration(request.LifetimeSeconds)*time.Second + time.Second - 1)
+	expiresAt := now.Earliest.Add(time.Duration(request.LifetimeSeconds)*time.Second + time.Second - 1)
 	return &protocol.IssueReadTokenResponse{Token: collection.SignReadToken(settings.ReadKey, collection.ReadClaims{ID: id, ExpiresAt: expiresAt})}, nil
 }

@@ -91,7 +91,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.recovery = recovery.NewService(s.state, s.log, environment)
 	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, time.Now)
 	s.keys = keypool.NewSet(keypool.Config{
-		ReadClock: s.clock.ReadBounds, RequestVolumes: func() { s.controller.RequestVolumes() },
+		ReadClock: s.clock.ReadBounds, PersistExpiry: s.persistExpiry, RequestVolumes: func() { s.controller.RequestVolumes() },
 		State: s.state, Log: s.log, IsReachable: s.takesUploads,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
 	})

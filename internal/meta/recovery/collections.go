@@ -5,6 +5,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // ensureCollection creates the collection of a volume if no source has its settings. It stays private, with a new key.
@@ -17,6 +18,21 @@ func (p *planner) ensureCollection(class *protocol.VolumeClass) {
 		settings.ReadKey = collection.GenerateReadKey()
 	}
 	p.cluster.Collections = p.cluster.Collections.Merge(settings)
+}
+
+// replaceUnconfirmedCredentials replaces every read key if the absent servers may be the only ones that have synced a revocation.
+func (p *planner) replaceUnconfirmedCredentials(serverCount int) {
+	if len(p.summary.AbsentServers) < max(replicaset.Quorum, replicaset.GetRevocationQuorum(serverCount)) {
+		return
+	}
+	for _, settings := range p.cluster.Collections.List() {
+		if !settings.IsPrivate {
+			continue
+		}
+		replaced := proto.CloneOf(settings)
+		replaced.Revision, replaced.ReadKey = settings.Revision+1, collection.GenerateReadKey()
+		p.cluster.Collections, p.summary.ReplacesCredentials = p.cluster.Collections.Merge(replaced), true
+	}
 }
 
 // renewCollectionRevisions makes the rebuilt settings replace all that the volume servers have.

@@ -111,6 +111,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if err := p.mergeImports(servers); err != nil {
 		return nil, err
 	}
+	p.replaceUnconfirmedCredentials(len(subtractAddresses(slices.Concat(listServerAddresses(servers), p.summary.AbsentServers), nil)))
 	p.renewCollectionRevisions()
 	return p.plan, p.cluster.WriteTo(p.plan)
 }

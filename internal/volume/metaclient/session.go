@@ -17,6 +17,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -95,6 +96,7 @@ type Session struct {
 	feed         feed
 	barriers     async.Coalescer[Barrier]
 	pacer        *barrierPacer
+	clock        *async.Lease[timebounds.Bounds]
 	heartbeats   heartbeatState
 	commits      batcher[Commit, protocol.FileState]
 	deletes      batcher[uint64, struct{}]
@@ -116,6 +118,7 @@ func New(config Config) *Session {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
 	s.barriers.MaxInFlight, s.barriers.Process, s.pacer = 1, s.runBarrier, newBarrierPacer()
+	s.clock = async.NewLease(clockLeaseLifetime, s.fetchClock)
 	s.commits.initialize(s.ctx, s.sendCommits)
 	s.deletes.initialize(s.ctx, s.sendDeletes)
 	s.lookups.initialize(s.ctx, s.sendLookups)

@@ -27,6 +27,7 @@ func (m *Manager) RegisterRecovery() {
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
 	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
+	protocol.PersistExpiry.Handle(m.config.RPC, m.persistExpiry)
 }
 
 // AwaitRecovery announces the server while its history does not advance, since metadata nodes that have

@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -94,7 +95,7 @@ func (s *Server) openFile(ctx context.Context, id fileid.ID, access readAccess) 
 	}
 	// Only nodes and importers can sign the ids of an import volume. Users read its files through openImported.
 	access.needsNoToken = access.needsNoToken || local.Volume().Import != nil
-	validUntil, err := s.authorizeRead(id, class, access, isSameFile)
+	validUntil, err := s.authorizeRead(ctx, id, class, access, isSameFile)
 	if err != nil {
 		return nil, "", err
 	}
@@ -106,17 +107,24 @@ func (s *Server) openUnexpired(
 	ctx context.Context, local *replica.Replica, key uint32, barrier *metaclient.Barrier, validUntil time.Time,
 ) (_ *read.File, cacheControl string, err error) {
 	volume := local.Volume()
-	if expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(key); expires {
+	expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(key)
+	var now timebounds.Bounds
+	if expires || !validUntil.IsZero() {
+		if now, err = s.session.ReadClock(ctx); err != nil {
+			return nil, "", err
+		}
+	}
+	if expires {
 		expiresAt := time.Unix(expiresAtUnix, 0)
-		if validUntil = selectEarlier(validUntil, expiresAt); !time.Now().Before(expiresAt) {
-			// This server's clock only prompts the question. A new barrier brings the answer.
+		if validUntil = selectEarlier(validUntil, expiresAt); !now.Latest.Before(expiresAt) {
+			// Only the log expires a file. A new barrier brings its answer.
 			if barrier, err = nil, s.expireFile(ctx, volume.Id, key); err != nil {
 				return nil, "", err
 			}
 		}
 	}
 	file, err := s.reads.NewReader(local).OpenAfter(ctx, key, barrier)
-	return file, s.formatCacheControl(volume.Class, validUntil), err
+	return file, s.formatCacheControl(volume.Class, validUntil, now.Latest), err
 }
 
 func (s *Server) expireFile(ctx context.Context, volume, key uint32) error {
@@ -134,7 +142,9 @@ func selectEarlier(limit, other time.Time) time.Time {
 }
 
 // authorizeRead returns when the permission ends, or a zero time if it does not. For a private class, it must follow a barrier.
-func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access readAccess, isSameFile func(fileid.ID) bool) (validUntil time.Time, err error) {
+func (s *Server) authorizeRead(
+	ctx context.Context, id fileid.ID, class *protocol.VolumeClass, access readAccess, isSameFile func(fileid.ID) bool,
+) (validUntil time.Time, err error) {
 	if err := checkReservedCollection(id, class.GetCollection(), access.reservedCollection); err != nil {
 		return validUntil, err
 	}
@@ -148,11 +158,18 @@ func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access
 	if settings == nil {
 		return validUntil, rpc.Errorf(rpc.Unavailable, "this server lacks the read key for file %v", id)
 	}
-	claims, err := collection.VerifyReadToken(settings.ReadKey, access.token, time.Now())
+	now, err := s.session.ReadClock(ctx)
 	if err != nil {
+		return validUntil, err
+	}
+	claims, err := collection.VerifyReadToken(settings.ReadKey, access.token, now.Earliest)
+	switch {
+	case err != nil:
 		return validUntil, rpc.Errorf(rpc.Unauthenticated, "%w", err)
-	} else if !isSameFile(claims.ID) {
+	case !isSameFile(claims.ID):
 		return validUntil, rpc.Errorf(rpc.PermissionDenied, "the read token is for another file")
+	case !now.IsPrecise() && !now.Latest.Before(claims.ExpiresAt):
+		return validUntil, rpc.Errorf(rpc.Unavailable, "the clocks of the metadata nodes disagree on whether the read token has expired")
 	}
 	return claims.ExpiresAt, nil
 }
@@ -160,7 +177,7 @@ func (s *Server) authorizeRead(id fileid.ID, class *protocol.VolumeClass, access
 const privateNoStore = "private, no-store"
 
 // formatCacheControl returns "" if the setting of the node that replies to the user applies.
-func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil time.Time) string {
+func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil, now time.Time) string {
 	settings := s.session.GetCollections().Find(class.GetCollection())
 	maxAge := time.Duration(settings.GetCacheMaxAgeSeconds()) * time.Second
 	if settings != nil && settings.CacheMaxAgeSeconds == nil && !class.GetIsPrivate() {
@@ -170,7 +187,7 @@ func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil time
 		maxAge = s.config.CacheMaxAge
 	}
 	if !validUntil.IsZero() || class.GetTtlSeconds() != 0 {
-		maxAge = min(maxAge, max(0, time.Until(validUntil))).Truncate(time.Second)
+		maxAge = min(maxAge, max(0, validUntil.Sub(now))).Truncate(time.Second)
 	}
 	switch {
 	case !class.GetIsPrivate():

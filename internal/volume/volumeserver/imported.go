@@ -22,7 +22,7 @@ func (s *Server) openImported(ctx context.Context, id fileid.ID, access readAcce
 				return err
 			}
 		}
-		_, err := s.authorizeRead(id, class, access, func(other fileid.ID) bool { return other.Needle() == id.Needle() })
+		_, err := s.authorizeRead(ctx, id, class, access, func(other fileid.ID) bool { return other.Needle() == id.Needle() })
 		return err
 	})
 	if err == nil && isPrivate {

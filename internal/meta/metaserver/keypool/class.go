@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 )
@@ -45,6 +46,33 @@ func (p *Pool) stampGrant(ctx context.Context, command *metadata.GrantKeyRanges)
 		command.ExpiresAtUnix, command.PastUnix = p.class.ComputeGrantExpiry(bounds.Latest), bounds.Earliest.Unix()
 	}
 	return err
+}
+
+// stragglerTimeout is how long the keys of some volumes wait for the expiry of the others' to be stored.
+const stragglerTimeout = 2 * timeouts.Ping
+
+// persistExpiries returns those of granted whose expiry a rebuild would find. No other key of a class with a ttl is assigned.
+func (p *Pool) persistExpiries(ctx context.Context, granted []metadata.KeyRange) (persisted []metadata.KeyRange) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	results := make(chan *metadata.KeyRange, len(granted))
+	for _, keys := range granted {
+		go func() {
+			if p.config.PersistExpiry(ctx, keys) {
+				results <- &keys
+			} else {
+				results <- nil
+			}
+		}()
+	}
+	for range granted {
+		if keys := <-results; keys != nil {
+			if persisted = append(persisted, *keys); len(persisted) == 1 {
+				time.AfterFunc(stragglerTimeout, cancel)
+			}
+		}
+	}
+	return persisted
 }
 
 // markStaleKeys has keys replaced once less than a third of their lifetime remains, which outlasts a stall of the total order.

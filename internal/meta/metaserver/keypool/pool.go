@@ -41,8 +41,10 @@ type Config struct {
 	NodeCount int
 	// RequestVolumes is called while assigns wait for a class that has no volume. It must not block.
 	RequestVolumes func()
-	// ReadClock is needed only for classes with a ttl.
+	// ReadClock and PersistExpiry are needed only for classes with a ttl.
 	ReadClock func(context.Context) (clock.Bounds, error)
+	// PersistExpiry reports whether a quorum of the volume's replicas has synced the expiry of the keys.
+	PersistExpiry func(context.Context, metadata.KeyRange) bool
 }
 
 // Pool holds the granted keys of one process. It is safe for concurrent use.

@@ -53,7 +53,11 @@ func (p *Pool) proposeGrant(ctx context.Context, requests []*metadata.KeyRequest
 	p.grantPending = true
 	p.config.Log.StartProposal(metadata.NewProposal(command), func(result replog.Result, _ error) {
 		granted, _ := result.Value.([]metadata.KeyRange)
-		p.grants <- granted
+		if p.class.TTLSeconds == 0 {
+			p.grants <- granted
+		} else {
+			go func() { p.grants <- p.persistExpiries(ctx, granted) }()
+		}
 	})
 }
 
