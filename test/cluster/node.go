@@ -107,10 +107,13 @@ func KillIfRunning(node *Node) {
 	WaitForExit(node)
 }
 
+// exitTimeout exceeds the default of --shutdown-timeout.
+const exitTimeout = 3 * time.Minute
+
 // WaitForExit waits for nodes that are expected to exit on their own.
 func WaitForExit(nodes ...*Node) {
 	for _, node := range nodes {
-		WaitUntil(node.cluster.t, startTimeout, node.Name()+" exits", func() bool { return !isRunning(node.process) })
+		WaitUntil(node.cluster.t, exitTimeout, node.Name()+" exits", func() bool { return !isRunning(node.process) })
 		node.process = nil
 	}
 }
