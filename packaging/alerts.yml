@@ -106,6 +106,44 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found corrupt copies", runbook: Replace a volume server's disk}
 
+  # The inner expressions are those of each node that has a majority, since the others get no heartbeats.
+  - name: smalti-zones
+    rules:
+      - alert: SmaltiZoneDown
+        expr: >
+          min by (zone) (
+            sum by (instance, zone) (smalti_cluster_rack_servers{zone!="",state="unreachable"}) / sum by (instance, zone) (smalti_cluster_rack_servers)
+            and on (instance) smalti_log_has_quorum == 1
+          ) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Most volume servers of the zone {{ $labels.zone }} are unreachable", runbook: A zone or a rack is down}
+      - alert: SmaltiRackDown
+        expr: >
+          min by (zone, rack) (
+            sum without (state) (smalti_cluster_rack_servers{rack!="",state="unreachable"}) / sum without (state) (smalti_cluster_rack_servers)
+            and on (instance) smalti_log_has_quorum == 1
+          ) > 0.5
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "Most volume servers of the rack {{ $labels.rack }} are unreachable", runbook: A zone or a rack is down}
+      - alert: SmaltiVolumeServersIsolated
+        expr: min by (zone, rack) (smalti_cluster_rack_servers{state="isolated"} and on (instance) smalti_log_has_quorum == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volume servers of the rack {{ $labels.rack }} are cut off from others", runbook: A zone or a rack is down}
+      # SmaltiDegradedVolumes does not count these volumes.
+      - alert: SmaltiLongMaintenance
+        expr: min(smalti_cluster_maintenance_volumes and smalti_log_has_quorum == 1) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volumes lack a third replica because of maintenance", runbook: Stop a rack or a zone}
+      - alert: SmaltiReplicasShareDomain
+        expr: min(smalti_cluster_shared_domain_volumes and smalti_log_has_quorum == 1) > 0 unless min(delta(smalti_cluster_shared_domain_volumes[1h])) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volumes have two replicas in one zone or rack, and the number does not fall", runbook: Disks are full}
+
   - name: smalti-capacity
     rules:
       - alert: SmaltiLowSpace

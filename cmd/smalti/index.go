@@ -61,7 +61,7 @@ func (f *indexFlags) newNodeConfig(process *node.Config, addresses indexAddresse
 	}
 	return indexnode.Config{
 		ClusterID: process.ClusterID, Directory: directory, Addresses: addresses.Index, NodeIndex: nodeIndex, RestorePoint: restorePoint,
-		Limits: indexnode.Limits{CacheBytes: int64(f.CacheSize)},
+		Limits: indexnode.Limits{CacheBytes: int64(f.CacheSize)}, Zone: process.Zone,
 		Settings: &schema.Settings{
 			LifecycleDayMs: f.LifecycleDay.Milliseconds(), GarbageDelayMs: f.GarbageDelay.Milliseconds(),
 			PartRetentionMs: f.PartRetention.Milliseconds(), ResumableExpiryMs: f.UploadExpiry.Milliseconds(),

@@ -94,6 +94,7 @@ run_section name-index "Restore the index"
 run_section name-index Audit
 send_s3 http://127.0.0.1:8333/photos/photo.jpg | cmp - docs/photo.jpg
 run_runbook "Restart or upgrade"
+run_runbook "Stop a rack or a zone"
 run_runbook "Replace a metadata node's disk"
 ssh m3 systemctl stop smalti-metadata
 run_runbook "Replace a metadata node"

@@ -84,7 +84,7 @@ func TestMaintenanceOfARack(t *testing.T) {
 	waitForSuccess("status", "--check")
 	require.Equal(t, 1.0, metadataNode.ReadMetric("smalti_cluster_maintenance_servers"))
 	require.Zero(t, metadataNode.ReadMetric("smalti_cluster_moves"))
-	require.Contains(t, string(c.RunCommand("status")), "one is in maintenance")
+	require.Contains(t, string(c.RunCommand("status")), "at least two copies; a replica is in maintenance")
 
 	c.RunCommand("admin", "maintenance", "start", "--server", node.Address, "--for", "1s")
 	cluster.WaitUntil(t, waitTimeout, "the maintenance expires", func() bool { return metadataNode.ReadMetric("smalti_cluster_maintenance_servers") == 0 })

@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,8 +25,7 @@ const (
 	shortShutdownTimeout = 3 * time.Second
 	// videoSize exceeds the socket buffers between a volume server and a viewer.
 	videoSize, longUploadSize = 24 << 20, 4 << 20
-	// The durations of transfers are uniform between these two.
-	minTransferDuration, maxTransferDuration = 20 * time.Second, 2 * defaultShutdownTimeout
+	transferDuration          = 2 * defaultShutdownTimeout
 )
 
 // throttledReader yields the bytes of source at a constant rate, and without delay once ctx has ended.
@@ -39,7 +36,7 @@ type throttledReader struct {
 }
 
 func newThrottledReader(ctx context.Context, source io.Reader, size int) *throttledReader {
-	return &throttledReader{ctx, source, (minTransferDuration + rand.N(maxTransferDuration-minTransferDuration)) / time.Duration(size)}
+	return &throttledReader{ctx, source, transferDuration / time.Duration(size)}
 }
 
 func (r *throttledReader) Read(buffer []byte) (int, error) {
@@ -61,52 +58,40 @@ func readSlowly(ctx context.Context, gateway *cluster.Node, video storedFile) er
 	return err
 }
 
-func uploadSlowly(ctx context.Context, gateway *cluster.Node) error {
-	content := strings.Repeat(fmt.Sprintf("%016x", rand.Uint64()), longUploadSize/16)
-	response, err := http.Post(gateway.URL("/submit"), "video/mp4", newThrottledReader(ctx, strings.NewReader(content), len(content)))
+func uploadSlowly(ctx context.Context, gateway *cluster.Node, file storedFile) error {
+	content := file.getContent()
+	response, err := http.Post(gateway.URL("/"+file.id), "video/mp4", newThrottledReader(ctx, strings.NewReader(content), len(content)))
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	var reply struct{ FID, Error string }
-	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil || response.StatusCode != http.StatusCreated {
-		return fmt.Errorf("POST /submit: %d %s", response.StatusCode, reply.Error)
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusCreated {
+		return fmt.Errorf("POST %s: %d %s", file.id, response.StatusCode, body)
 	}
-	if status, body := cluster.SendRequest(http.MethodGet, gateway.URL("/"+reply.FID), nil, ""); body != content {
-		return fmt.Errorf("GET %s: %d %.200s", reply.FID, status, body)
-	}
-	return nil
+	return readFile(gateway, file)
 }
 
-// startSlowTransfers keeps streamCount downloads and as many uploads in progress. Each failure fails the test.
-func startSlowTransfers(t *testing.T, gateways []*cluster.Node, streamCount int) (stop func() (downloadCount, uploadCount int64)) {
-	videos := make([]storedFile, streamCount/len(gateways))
-	for index := range videos {
-		var err error
-		videos[index], err = uploadFile(gateways[0], videoSize)
-		require.NoError(t, err)
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	var downloadCount, uploadCount atomic.Int64
-	startStream := func(count *atomic.Int64, runTransfer func() error) {
-		running.Go(func() {
-			for ctx.Err() == nil && assert.NoError(t, runTransfer()) {
-				count.Add(1)
-			}
-		})
-	}
-	for _, gateway := range gateways {
-		for _, video := range videos {
-			startStream(&downloadCount, func() error { return readSlowly(ctx, gateway, video) })
-			startStream(&uploadCount, func() error { return uploadSlowly(ctx, gateway) })
-		}
-	}
-	t.Cleanup(running.Wait)
-	return func() (int64, int64) {
-		cancel()
-		running.Wait()
-		return downloadCount.Load(), uploadCount.Load()
+// assignInRack returns a new file whose volume has a replica in rack.
+func assignInRack(t *testing.T, c *cluster.Cluster, rack string, size int) storedFile {
+	var reply struct{ FID, URL string }
+	cluster.WaitUntil(t, waitTimeout, "an assign names a server of "+rack, func() bool {
+		status, body := cluster.SendRequest(http.MethodGet, c.MetadataNodes[0].URL("/dir/assign?rack="+rack), nil, "")
+		require.Equal(t, http.StatusOK, status, body)
+		require.NoError(t, json.Unmarshal([]byte(body), &reply))
+		return c.FindNode(reply.URL).Rack == rack
+	})
+	return storedFile{reply.FID, size}
+}
+
+// startSlowTransfers starts a download and an upload through each gateway, of files with a replica in rack. Each failure fails the test.
+func startSlowTransfers(ctx context.Context, t *testing.T, c *cluster.Cluster, rack string, running *sync.WaitGroup) {
+	video := assignInRack(t, c, rack, videoSize)
+	status, body := cluster.SendRequest(http.MethodPut, c.Gateways[0].URL("/"+video.id), nil, video.getContent())
+	require.Equal(t, http.StatusCreated, status, body)
+	for _, gateway := range c.Gateways {
+		file := assignInRack(t, c, rack, longUploadSize)
+		running.Go(func() { assert.NoError(t, readSlowly(ctx, gateway, video), "download from %s", rack) })
+		running.Go(func() { assert.NoError(t, uploadSlowly(ctx, gateway, file), "upload to %s", rack) })
 	}
 }
 
@@ -149,13 +134,16 @@ func TestRollingRestartOfThirtyRacks(t *testing.T) {
 		server.Command = append(server.Command, fmt.Sprint("--shutdown-timeout=", defaultShutdownTimeout))
 	}
 	restartRack(t, c, listServers(0))
-	stopTransfers := startSlowTransfers(t, c.Gateways, 2*rackCount)
+	ctx, endThrottling := context.WithCancel(t.Context())
+	defer endThrottling()
+	var transfers sync.WaitGroup
+	t.Cleanup(transfers.Wait)
 	stopScenarios := make(gatewayLoad, 1<<20).startScenarios(t, c.Gateways[0])
-	time.Sleep(minTransferDuration)
 
 	var overhead time.Duration
 	timedOutCount := 0
 	for rackIndex := range rackCount {
+		startSlowTransfers(ctx, t, c, fmt.Sprint("rack-", rackIndex), &transfers)
 		startTime := time.Now()
 		shutdownDuration := restartRack(t, c, listServers(rackIndex))
 		overhead += time.Since(startTime) - shutdownDuration
@@ -164,10 +152,11 @@ func TestRollingRestartOfThirtyRacks(t *testing.T) {
 		}
 		t.Logf("rack %d: %.1f s, of which %.1f s for the shutdown", rackIndex, time.Since(startTime).Seconds(), shutdownDuration.Seconds())
 	}
-	downloadCount, uploadCount := stopTransfers()
+	endThrottling()
+	transfers.Wait()
 	estimate := overhead + rackCount*defaultShutdownTimeout
-	t.Logf("%d slow downloads, %d long uploads and %d scenarios; %d racks had transfers until their timeout; %v if each rack waits %v",
-		downloadCount, uploadCount, stopScenarios(), timedOutCount, estimate.Round(time.Second), defaultShutdownTimeout)
+	t.Logf("%d scenarios; %d racks had transfers until their timeout; %v if each rack waits %v",
+		stopScenarios(), timedOutCount, estimate.Round(time.Second), defaultShutdownTimeout)
 	require.Greater(t, timedOutCount, rackCount/2)
 	require.Less(t, estimate, 90*time.Minute)
 	cluster.WaitUntil(t, 4*time.Minute, "the cluster is healthy", func() bool { return c.NewCommand("status", "--check").Run() == nil })

@@ -70,3 +70,16 @@ func FindWidestLevel(servers iter.Seq[Domains], widest Level, domainCount int) L
 	}
 	return ServerLevel
 }
+
+// ZoneCapacities has the bytes of each zone. The key of the servers without a zone is "".
+type ZoneCapacities map[string]uint64
+
+// IsMinor reports whether zone has under a quarter of the capacity of another one.
+func (c ZoneCapacities) IsMinor(zone string) bool {
+	for other, capacityBytes := range c {
+		if other != "" && c[zone] < capacityBytes/4 {
+			return true
+		}
+	}
+	return false
+}

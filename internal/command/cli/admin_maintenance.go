@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 type serverSelectorFlags struct {
-	Server string `env:"-" help:"A server's id or address."`
+	Server string `env:"-" help:"A volume server's id or address. ok-to-stop also takes the address of a metadata or index node."`
 	Rack   string `env:"-" help:"All servers of this rack."`
 	Zone   string `env:"-" help:"All servers of this zone or, with --rack, the zone of that rack."`
 }
@@ -54,8 +55,12 @@ func (c *okToStopCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	servers, err := callProcedure(ctx, s.session, protocol.CheckStop, selector)
-	if err == nil && c.Server == "" && c.Rack == "" {
-		err = s.checkMajorityOutside(ctx, selector.Zone)
+	// Metadata and index nodes have an address and a zone, but no rack.
+	if isUnknown := rpc.CodeOf(err) == rpc.NotFound; c.Rack == "" && (isUnknown || err == nil && c.Server == "") {
+		addresses, quorumErr := s.checkQuorumsWithout(ctx, selector)
+		if quorumErr != nil || len(addresses) > 0 {
+			servers, err = &protocol.SelectedServers{Addresses: append(servers.GetAddresses(), addresses...)}, quorumErr
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("do not stop them: %w", err)
@@ -63,21 +68,12 @@ func (c *okToStopCommand) Run(ctx context.Context, s *adminSession) error {
 	return s.printServers("OK to stop", servers)
 }
 
-func (s *adminSession) checkMajorityOutside(ctx context.Context, zone string) error {
+func (s *adminSession) checkQuorumsWithout(ctx context.Context, selector *protocol.ServerSelector) (selectedAddresses []string, err error) {
 	overview, err := s.fetchOverview(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	readyCount := 0
-	for _, node := range overview.Metadata {
-		if node.Report != nil && node.Report.NotReady == "" && node.Report.Zone != zone && node.Report.Zone != "" {
-			readyCount++
-		}
-	}
-	if 2*readyCount <= len(overview.Metadata) {
-		return fmt.Errorf("only %d of the %d metadata nodes are ready and have another --zone than %q", readyCount, len(overview.Metadata), zone)
-	}
-	return nil
+	return overview.CheckQuorumsWithout(selector)
 }
 
 type maintenanceCommand struct {

@@ -36,6 +36,8 @@ type Config struct {
 	Peers     *rpc.Pool
 	Logger    *slog.Logger
 	SecretKey SecretKey
+	// Zone is only reported in the status.
+	Zone string
 	// Settings, unless nil, take effect once a majority of the nodes has the same.
 	Settings *schema.Settings
 	// Files may be nil, in which case the garbage stays queued.

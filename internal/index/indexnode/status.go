@@ -23,6 +23,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		DeletedFileCount:      n.deletedFileCount.Load(),
 		SecretKeyFingerprint:  n.config.SecretKey.computeFingerprint(),
 		Version:               version.Get(),
+		Zone:                  n.config.Zone,
 	}
 	r := n.replica.Load()
 	if r == nil {

@@ -160,6 +160,7 @@ type NodeStatus struct {
 	// Why archiving fails on this node, and for how long it has.
 	ArchiveProblem string `protobuf:"bytes,15,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
 	ArchiveLagMs   int64  `protobuf:"varint,16,opt,name=archive_lag_ms,json=archiveLagMs,proto3" json:"archive_lag_ms,omitempty"`
+	Zone           string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -311,6 +312,13 @@ func (x *NodeStatus) GetArchiveLagMs() int64 {
 		return x.ArchiveLagMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type DigestSample struct {
@@ -832,7 +840,7 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xb6\x06\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xca\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -854,7 +862,8 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x16secret_key_fingerprint\x18\r \x01(\x06R\x14secretKeyFingerprint\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12'\n" +
 	"\x0farchive_problem\x18\x0f \x01(\tR\x0earchiveProblem\x12$\n" +
-	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\"W\n" +
+	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -27,13 +28,15 @@ func (c *Controller) selectServers(ctx context.Context, selector *protocol.Serve
 	} else if rack == "" && zone == "" {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "name a server, a rack or a zone")
 	}
+	selectedZone := ""
 	for _, server := range servers {
 		if rack != "" && server.Rack != rack || zone != "" && server.Location.Zone != zone || c.health.isReplaced(server.ID) && !server.IsInMaintenance() {
 			continue
 		}
 		ids = append(ids, server.ID)
-		if firstZone := c.state.Server(ids[0]).Location.Zone; firstZone != server.Location.Zone {
-			return nil, rpc.Errorf(rpc.InvalidArgument, "the zones %q and %q both have a rack %q; name the zone too", firstZone, server.Location.Zone, rack)
+		// While a cluster is being labeled, a rack has servers with and without a zone.
+		if selectedZone = cmp.Or(selectedZone, server.Location.Zone); server.Location.Zone != "" && server.Location.Zone != selectedZone {
+			return nil, rpc.Errorf(rpc.InvalidArgument, "the zones %q and %q both have a rack %q; name the zone too", selectedZone, server.Location.Zone, rack)
 		}
 	}
 	if len(ids) == 0 {
@@ -59,14 +62,15 @@ func (c *Controller) checkStop(ctx context.Context, selector *protocol.ServerSel
 }
 
 // checkAbsence fails if, without the servers of ids, one of their volumes would have fewer than a quorum of
-// verified copies of a file, or no volume would take uploads. Servers in maintenance may stop at any time, so they count as absent.
+// verified copies of a file, or no volume would take uploads. Servers in maintenance may stop at any time, and
+// isolated ones cannot replicate, so both count as absent.
 func (c *Controller) checkAbsence(ids []uint32) error {
 	assessor, isSelected := c.newReplicaAssessor(), map[uint32]bool{}
 	for _, id := range ids {
 		isSelected[id] = true
 	}
 	for id, disk := range assessor.disks {
-		if isSelected[disk.server.ID] || disk.server.IsInMaintenance() || !c.config.IsReachabilityKnown(disk.server.ID) {
+		if isSelected[disk.server.ID] || disk.server.IsInMaintenance() || c.isIsolated(disk.server.ID) || !c.config.IsReachabilityKnown(disk.server.ID) {
 			disk.isAvailable = false
 			assessor.disks[id] = disk
 		}
@@ -87,12 +91,16 @@ func (c *Controller) checkAbsence(ids []uint32) error {
 	}
 	switch {
 	case len(endangered) > 0:
-		return rpc.Errorf(rpc.Conflict, "volumes that would have fewer than two verified copies outside maintenance: %d, such as %v; see smalti admin volumes %d",
+		return rpc.Errorf(rpc.Conflict, "volumes that would have fewer than two verified copies, not counting servers in maintenance: %d, such as %v; see smalti admin volumes %d",
 			len(endangered), endangered[:min(len(endangered), 5)], endangered[0])
 	case !takesUploads && !c.IsOutOfSpace():
 		return rpc.Errorf(rpc.Conflict, "no writable volume would have two available replicas outside maintenance")
 	}
 	return nil
+}
+
+func (c *Controller) isIsolated(server uint32) bool {
+	return c.config.IsIsolated != nil && c.config.IsIsolated(server)
 }
 
 func (c *Controller) setMaintenance(ctx context.Context, request *protocol.MaintenanceRequest) (*protocol.SelectedServers, error) {

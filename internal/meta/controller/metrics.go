@@ -48,6 +48,7 @@ func (m *metrics) countChanges(action string, err error, count int) {
 
 func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
 	collectCollections(status.Collections, output)
+	collectRacks(status.SummarizeRacks(), output)
 	var unreachableCount, maintenanceCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
 	for _, server := range status.Servers {
 		if server.MaintenanceEndUnix != 0 {
@@ -89,6 +90,8 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"two_copy_volumes", "Volumes with live files and two complete, available replicas.", status.Redundancy.TwoCopyVolumeCount},
 		{"one_copy_volumes", "Volumes with live files and one complete, available replica.", status.Redundancy.OneCopyVolumeCount},
 		{"no_copy_volumes", "Volumes with live files and no complete, available replica.", status.Redundancy.NoCopyVolumeCount},
+		{"maintenance_volumes", "Volumes with two verified copies, whose third is on a server in maintenance.", status.Redundancy.MaintenanceVolumeCount},
+		{"shared_domain_volumes", "Volumes with three verified copies, two of them in one failure domain.", status.Redundancy.SharedDomainVolumeCount},
 		{"stuck_drains", "Draining servers none of whose replicas can move.", stuckDrainCount},
 		{"moves", "Replicas that are being moved or replaced.", uint64(status.MoveCount)},
 		{"compactions", "Replicas that hold a compaction grant.", uint64(status.CompactionCount)},

@@ -58,7 +58,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 
 func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerStatus {
 	described := &protocol.ServerStatus{
-		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host, IsIsolated: c.config.IsIsolated != nil && c.config.IsIsolated(server.ID),
+		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host, IsIsolated: c.isIsolated(server.ID),
 		Reachable: c.health.isReachable(server.ID), Draining: server.Draining, MaintenanceEndUnix: server.MaintenanceEndUnix,
 		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -13,6 +14,7 @@ import (
 const zoneRepairDelay = 24 * time.Hour
 
 // zoneTracker records the outages of zones. A zone has one while over half of its servers are unreachable.
+// A minor zone has none: its copy is small, and a misspelled label must not delay a repair.
 type zoneTracker struct {
 	mutex sync.Mutex
 	// outageTimes has the last time of each outage. An entry outlasts its outage by the grace period, since servers return one by one.
@@ -22,7 +24,13 @@ type zoneTracker struct {
 // update does not count servers that are draining or replaced, since those will not return.
 func (t *zoneTracker) update(servers []*metadata.Server, health *healthTracker, now time.Time) {
 	balances := make(map[string]int) // The reachable servers, less the unreachable ones.
+	capacities := make(replicaset.ZoneCapacities)
 	for _, server := range servers {
+		for _, disk := range server.Disks {
+			if !disk.Missing {
+				capacities[server.Location.Zone] += disk.CapacityBytes
+			}
+		}
 		switch zone := server.Location.Zone; {
 		case zone == "":
 		case health.isReachable(server.ID):
@@ -37,7 +45,7 @@ func (t *zoneTracker) update(servers []*metadata.Server, health *healthTracker, 
 		t.outageTimes = make(map[string]time.Time)
 	}
 	for zone, balance := range balances {
-		if balance < 0 && len(balances) > 1 {
+		if balance < 0 && len(balances) > 1 && !capacities.IsMinor(zone) {
 			t.outageTimes[zone] = now
 		}
 	}

@@ -29,3 +29,23 @@ func TestZoneOutageNeedsAMajorityAndOutlastsItByTheGracePeriod(t *testing.T) {
 	require.True(t, hasOutage(servers, 1, 60))
 	require.False(t, hasOutage(servers, 1, 61))
 }
+
+func TestMinorZoneHasNoOutage(t *testing.T) {
+	var servers []*metadata.Server
+	for id, zone := range []string{"A", "a", "a", "a", "a", "a"} {
+		disk := metadata.Disk{DiskUsage: metadata.DiskUsage{ReplicaCount: 1}}
+		disk.CapacityBytes = 1000
+		servers = append(servers, &metadata.Server{ID: uint32(id), Location: &protocol.Location{Zone: zone}, Disks: []metadata.Disk{disk}})
+	}
+	var zones zoneTracker
+	zones.update(servers, newHealthTracker(func(server uint32) bool { return server != 0 }, time.Minute), time.Unix(0, 0))
+	require.False(t, zones.hasOutage("A"))
+}
+
+func TestIsolatedServerHasNoAvailableCopy(t *testing.T) {
+	s := newSimulation(t, 3)
+	s.addSealedVolumes(1)
+	require.NoError(t, s.controllers[0].checkAbsence([]uint32{1}))
+	s.controllers[0].config.IsIsolated = func(server uint32) bool { return server == 2 }
+	require.ErrorContains(t, s.controllers[0].checkAbsence([]uint32{1}), "fewer than two verified copies")
+}

@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxTransientSilence is the longest silence that is taken for a pause or a restart of a server.
 const maxTransientSilence = 10 * time.Second
@@ -17,7 +20,7 @@ type Observation struct {
 	IsReplaced bool
 	// IsReturnExpected keeps the replicas of a Dead server from being replaced, except in volumes without a spare copy.
 	IsReturnExpected bool
-	// IsExcludedFromUploads keeps new volumes and moves away from a Reachable server.
+	// IsExcludedFromUploads keeps new volumes and moves away from a Reachable server, unless new volumes need it.
 	IsExcludedFromUploads bool
 }
 
@@ -29,8 +32,19 @@ func (p *Planner) SetObservations(getObservation func(server uint32) Observation
 			observations[d.server.ID] = getObservation(d.server.ID)
 		}
 		d.Observation = observations[d.server.ID]
-		d.isAvoided = d.isAvoided || d.IsExcludedFromUploads && d.health == Reachable
 	}
+	if p.canOmitExcludedDisks() {
+		for _, d := range p.disks {
+			d.isAvoided = d.isAvoided || d.IsExcludedFromUploads && d.health == Reachable
+		}
+	}
+}
+
+// canOmitExcludedDisks reports whether the other disks can take two replicas of a new volume, which an upload needs.
+func (p *Planner) canOmitExcludedDisks() bool {
+	isPreferred := func(d *disk) bool { return !d.IsExcludedFromUploads && d.isEligibleForVolume() }
+	first := slices.IndexFunc(p.disks, isPreferred)
+	return first >= 0 && slices.ContainsFunc(p.disks, func(d *disk) bool { return isPreferred(d) && !d.sharesDomain(p.disks[first:first+1], p.level) })
 }
 
 // isBrieflySilent reports whether the disk is unavailable for a reason that may end within seconds.

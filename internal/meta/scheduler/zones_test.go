@@ -204,3 +204,19 @@ func TestExcludedServerGetsNoReplicaAndKeepsItsOwn(t *testing.T) {
 	require.Empty(t, f.settle(volume))
 	require.Equal(t, 1, f.countReplicas(1))
 }
+
+func TestNewVolumesUseExcludedServersOnlyIfTheyMust(t *testing.T) {
+	excluded := Observation{IsExcludedFromUploads: true}
+	f := newFixture(t, 4)
+	f.observations[1] = excluded
+	require.NotEmpty(t, f.createVolumes(0))
+	require.Zero(t, f.countReplicas(1))
+
+	f = newFixture(t, 3)
+	f.observations[1], f.observations[2] = excluded, excluded
+	require.NotEmpty(t, f.createVolumes(0))
+
+	f = newFixture(t, 3)
+	f.observations[1], f.health[2] = excluded, Unreachable
+	require.NotEmpty(t, f.createVolumes(0))
+}

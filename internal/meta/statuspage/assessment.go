@@ -73,6 +73,7 @@ func (o *Overview) assess(probeResults []error) {
 			o.ServerStates[server.Id] = AssessServer(server)
 		}
 	}
+	o.Racks = o.Storage.SummarizeRacks()
 	o.Problems, o.Warnings = o.findProblems(), o.findZoneWarnings()
 }
 
@@ -135,7 +136,7 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 	case storage.DegradedVolumeCount > 0:
 		return newVerdict(LevelWarning, "every file has three copies; a replica is unavailable in %s without files", countVolumes(storage.DegradedVolumeCount))
 	case counts.GetMaintenanceVolumeCount() > 0: // New volumes then share a domain if too few others remain.
-		return newVerdict(LevelOK, "every file has three copies; one is in maintenance in %s", countVolumes(counts.MaintenanceVolumeCount))
+		return newVerdict(LevelOK, "every file has at least two copies; a replica is in maintenance in %s", countVolumes(counts.MaintenanceVolumeCount))
 	case counts.GetSharedDomainVolumeCount() > 0:
 		return newVerdict(LevelWarning, "every file has three copies; two share a %s in %s", storage.FailureDomain, countVolumes(counts.SharedDomainVolumeCount))
 	}
@@ -169,6 +170,7 @@ func AssessServer(server *protocol.ServerStatus) Verdict {
 	}
 	addPart(server.MaintenanceEndUnix != 0, LevelWarning, "maintenance until %s", time.Unix(server.MaintenanceEndUnix, 0).UTC().Format(time.RFC3339))
 	addPart(!server.Reachable && server.ReplacedBy == 0, LevelFailing, "unreachable")
+	addPart(server.IsIsolated, LevelFailing, "cut off from other servers")
 	addPart(server.ReplacedBy != 0, LevelWarning, "replaced by server %d", server.ReplacedBy)
 	addPart(server.Reachable && failedCount > 0, LevelFailing, "%s failed", english.Plural(failedCount, "disk", ""))
 	addPart(server.Reachable && slowCount > 0, LevelWarning, "%s slow", english.Plural(slowCount, "disk", ""))

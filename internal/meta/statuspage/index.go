@@ -22,6 +22,7 @@ type IndexNode struct {
 	Cause           string `json:"cause"`
 	AppliedSequence uint64 `json:"appliedSequence"`
 	Version         string `json:"version"`
+	Zone            string `json:"zone"`
 
 	// status is nil if the node did not answer.
 	status *indexrpc.NodeStatus
@@ -32,7 +33,7 @@ func (s *service) fetchIndexNode(ctx context.Context, address string) IndexNode 
 	if err != nil {
 		return IndexNode{Address: address, State: "unreachable", Cause: err.Error()}
 	}
-	node := IndexNode{Address: address, State: "ready", Cause: status.NotReady, AppliedSequence: status.AppliedSequence, Version: status.Version, status: status}
+	node := IndexNode{Address: address, State: "ready", Cause: status.NotReady, AppliedSequence: status.AppliedSequence, Version: status.Version, Zone: status.Zone, status: status}
 	if node.Cause != "" {
 		node.State = "not ready"
 	}

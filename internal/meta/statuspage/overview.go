@@ -27,6 +27,8 @@ type Overview struct {
 	Warnings []string       `json:"warnings"`
 	Metadata []MetadataNode `json:"metadata"`
 	Storage  Storage        `json:"storage"`
+	// Racks sums up the servers of Storage.
+	Racks []protocol.RackSummary `json:"racks"`
 	// Index is empty in a cluster without a name index.
 	Index []IndexNode `json:"index"`
 	// RefusedServers has, by address, why running volume servers serve nothing, and what to do.

@@ -1,35 +1,117 @@
 package statuspage
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
+
+const zoneRemedy = `set --zone, and run "smalti admin finalize" after an upgrade`
+
+// quorumMember is a metadata or index node. Its zone is empty if it has none, or did not answer.
+type quorumMember struct {
+	address, zone string
+	isReady       bool
+}
+
+// quorumGroup is the nodes of one role, a majority of which must be ready.
+type quorumGroup struct {
+	role    string
+	members []quorumMember
+}
+
+func (o *Overview) listQuorumGroups() []quorumGroup {
+	metadata, index := quorumGroup{role: "metadata"}, quorumGroup{role: "index"}
+	for _, node := range o.Metadata {
+		member := quorumMember{address: node.Address, isReady: node.isReady()}
+		if node.Report != nil {
+			member.zone = node.Report.Zone
+		}
+		metadata.members = append(metadata.members, member)
+	}
+	for _, node := range o.Index {
+		index.members = append(index.members, quorumMember{node.Address, node.Zone, node.Cause == ""})
+	}
+	return []quorumGroup{metadata, index}
+}
 
 // findZoneWarnings lists why the loss of a zone would stop the cluster. A cluster in one zone gets no warning.
 func (o *Overview) findZoneWarnings() []string {
-	warnings, metadataNodeCounts := problemList{}, map[string]int{}
-	for _, server := range o.Storage.GetServers() {
-		metadataNodeCounts[server.Location.GetZone()] = 0
-	}
-	for _, node := range o.Metadata {
-		if node.Report != nil {
-			metadataNodeCounts[node.Report.Zone]++
+	warnings, capacities, groups := problemList{}, replicaset.ZoneCapacities{}, o.listQuorumGroups()
+	for _, rack := range o.Racks {
+		if rack.Zone != "" && rack.CapacityBytes > 0 {
+			capacities[rack.Zone] += rack.CapacityBytes
 		}
 	}
-	delete(metadataNodeCounts, "")
-	if len(metadataNodeCounts) < 2 {
+	storageZones := slices.Sorted(maps.Keys(capacities))
+	zones := slices.Clone(storageZones)
+	for _, group := range groups {
+		for _, member := range group.members {
+			if member.zone != "" && !slices.Contains(zones, member.zone) {
+				zones = append(zones, member.zone)
+			}
+		}
+	}
+	if len(zones) < 2 {
 		return warnings
 	}
-	for _, zone := range slices.Sorted(maps.Keys(metadataNodeCounts)) {
-		warnings.add(2*metadataNodeCounts[zone] >= len(o.Metadata),
-			fmt.Sprintf("Zone %s has %d of the %d metadata nodes, so its loss would leave no majority", zone, metadataNodeCounts[zone], len(o.Metadata)))
-	}
-	addEach(&warnings, `Volume servers without a zone (set --zone, and run "smalti admin finalize" after an upgrade)`, o.Storage.GetServers(),
-		func(server *protocol.ServerStatus) (string, bool) {
-			return server.Location.GetAddress(), server.Location.GetZone() == ""
+	for _, group := range groups {
+		for _, zone := range zones {
+			outsideCount := len(slices.DeleteFunc(slices.Clone(group.members), func(member quorumMember) bool { return member.zone == zone }))
+			warnings.add(len(group.members) > 0 && 2*outsideCount <= len(group.members),
+				fmt.Sprintf("Zone %s has %d of the %d %s nodes, so its loss would leave no majority", zone, len(group.members)-outsideCount, len(group.members), group.role))
+		}
+		addEach(&warnings, "Nodes of the "+group.role+" without a zone (set --zone)", group.members, func(member quorumMember) (string, bool) {
+			return member.address, member.isReady && member.zone == ""
 		})
+	}
+	warnings.add(len(storageZones) > 0 && len(storageZones) < replicaset.VoterCount,
+		fmt.Sprintf("The volume servers are in only the zones %v, so each volume has at least two replicas in one zone", storageZones))
+	addEach(&warnings, "Zones with under a quarter of the capacity of another (check --zone of their servers)", storageZones, func(zone string) (string, bool) {
+		return zone, capacities.IsMinor(zone)
+	})
+	o.addServersWithoutZone(&warnings)
 	return warnings
+}
+
+func (o *Overview) addServersWithoutZone(problems *problemList) {
+	addEach(problems, "Volume servers without a zone ("+zoneRemedy+")", o.Storage.GetServers(), func(server *protocol.ServerStatus) (string, bool) {
+		return server.Location.GetAddress(), server.Reachable && server.Location.GetZone() == ""
+	})
+}
+
+// CheckQuorumsWithout fails unless the metadata and the index keep a majority of ready nodes without those that selector
+// names by Server or else by Zone. A node without a zone may be in any, so a volume server without one fails the check of a zone.
+func (o *Overview) CheckQuorumsWithout(selector *protocol.ServerSelector) (selectedAddresses []string, err error) {
+	if !o.IsCurrent {
+		return nil, errors.New("no metadata node has a current status")
+	}
+	isZone := selector.Server == ""
+	var problems problemList
+	if o.addServersWithoutZone(&problems); isZone && len(problems) > 0 {
+		return nil, errors.New(problems[0])
+	}
+	for _, group := range o.listQuorumGroups() {
+		remainingCount, isAffected := 0, isZone && len(group.members) > 0
+		for _, member := range group.members {
+			switch {
+			case member.address == selector.Server || isZone && member.zone == selector.Zone:
+				selectedAddresses, isAffected = append(selectedAddresses, member.address), true
+			case member.isReady && (!isZone || member.zone != ""):
+				remainingCount++
+			}
+		}
+		if isAffected && 2*remainingCount <= len(group.members) {
+			condition := "would remain ready"
+			if isZone {
+				condition = fmt.Sprintf("are ready and have another --zone than %q", selector.Zone)
+			}
+			return nil, fmt.Errorf("only %d of the %d %s nodes %s", remainingCount, len(group.members), group.role, condition)
+		}
+	}
+	return selectedAddresses, nil
 }

@@ -58,6 +58,7 @@ test("the page answers the two questions, and names the failed nodes", async () 
   await page.getByText(`Metadata nodes that do not answer: ${DEAD_METADATA_NODE}`).waitFor();
   assert.match(await page.locator("#verdicts").innerText(), /Uploads\s+working\s+Reads\s+working\s+Data\s+degraded: \d+ volumes? with two copies/);
   assert.match(await page.locator("#server-rows tr").first().innerText(), new RegExp(`${DEAD_VOLUME_SERVER}\\s+unreachable\\s+\\d+%`));
+  assert.match(await page.locator("#racks").innerText(), /rack\d\s+1 unreachable\s+1 of 2/);
   await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/status-page.png`, fullPage: true });
 
   await page.route("**/cluster/overview", (route) => route.abort());
@@ -88,6 +89,19 @@ test("a phone shows address, state and percent full without scrolling sideways",
   const box = await page.getByRole("button", { name: "Full" }).boundingBox();
   assert.ok(box.x + box.width <= 375, `the column ends at ${box.x + box.width}`);
   await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/status-page-phone.png`, fullPage: true });
+});
+
+test("a zone sums up its racks, and shows their maintenance", async () => {
+  const page = await openPage();
+  const response = page.waitForResponse((candidate) => candidate.url().endsWith("/overview") && candidate.ok());
+  await signIn(page, TOKEN);
+  const overview = await (await response).json();
+  const rack = { ...overview.racks[0], zone: "<i>east</i>", readyCount: 20, unreachableCount: 0 };
+  overview.racks = [rack, { ...rack, rack: "rack2", readyCount: 0, maintenanceCount: 20, maintenanceEndUnix: 1800000000 }];
+  overview.warnings = ["Zone east has 3 of the 5 metadata nodes"];
+  await page.route("**/cluster/overview", (route) => route.fulfill({ json: overview }));
+  await page.getByText(overview.warnings[0]).waitFor();
+  assert.match(await page.locator("#racks tr").nth(1).innerText(), /^<i>east<\/i>\s+20 in maintenance until 2027-01-15T08:00:00Z\s+20 of 40/);
 });
 
 test("figures that the node lacks are shown as unknown", async () => {

@@ -152,3 +152,35 @@ tests:
       - {expr: *firing, eval_time: 4m}
       - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="SmaltiIndexArchiveFailing"}', value: 1}]}
       - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="SmaltiIndexUnavailable"}', value: 1}]}
+
+  - name: a zone is in maintenance, and stays down after it
+    interval: 1m
+    input_series:
+      - {series: 'smalti_log_has_quorum{instance="m1"}', values: 1+0x500}
+      - {series: 'smalti_cluster_rack_servers{instance="m1",zone="a",rack="1",state="maintenance"}', values: 20+0x399 0+0x100}
+      - {series: 'smalti_cluster_rack_servers{instance="m1",zone="a",rack="1",state="unreachable"}', values: 0+0x399 20+0x100}
+      - {series: 'smalti_cluster_maintenance_volumes{instance="m1"}', values: 900+0x399 0+0x100}
+      - {series: 'smalti_cluster_rack_servers{instance="m1",zone="b",rack="1",state="ready"}', values: 19+0x500}
+      - {series: 'smalti_cluster_rack_servers{instance="m1",zone="b",rack="1",state="unreachable"}', values: 1+0x500}
+      # A node that is cut off keeps the counts from before.
+      - {series: 'smalti_log_has_quorum{instance="m2"}', values: 1+0x399 _x100}
+      - {series: 'smalti_cluster_rack_servers{instance="m2",zone="a",rack="1",state="unreachable"}', values: 0+0x500}
+      - {series: 'smalti_cluster_rack_servers{instance="m2",zone="a",rack="1",state="maintenance"}', values: 20+0x500}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5h}
+      - {expr: *firing, eval_time: 6h30m, exp_samples: [{labels: '{alertname="SmaltiLongMaintenance"}', value: 1}]}
+      - expr: *firing
+        eval_time: 6h50m
+        exp_samples: [{labels: '{alertname="SmaltiZoneDown"}', value: 1}, {labels: '{alertname="SmaltiRackDown"}', value: 1}]
+
+  - name: moves separate the replicas and then stop, and a rack is cut off
+    interval: 1m
+    input_series:
+      - {series: 'smalti_log_has_quorum{instance="m1"}', values: 1+0x250}
+      - {series: 'smalti_cluster_shared_domain_volumes{instance="m1"}', values: 1000-1x90 910+0x160}
+      - {series: 'smalti_cluster_rack_servers{instance="m1",zone="a",rack="1",state="isolated"}', values: 0+0x200 20+0x50}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 90m}
+      - expr: *firing
+        eval_time: 3h40m
+        exp_samples: [{labels: '{alertname="SmaltiReplicasShareDomain"}', value: 1}, {labels: '{alertname="SmaltiVolumeServersIsolated"}', value: 1}]

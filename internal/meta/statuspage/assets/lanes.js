@@ -76,11 +76,11 @@ export function renderLanes(nodes) {
       createTile(label, formatRate(lanes, name), createSparkline(samples.map((sample) => sumRates(sample, name))))),
     createTile("Commit latency, p99", formatLatency(lanes, 0.99), `median ${formatLatency(lanes, 0.5)}`),
   ]);
-  fillTable("lanes", ["Node", "State", "Applied up to", "Assigns/s", "Uploads/s", "Uploads, last minute", "Commit p99", "WAL", "Version"],
+  fillTable("lanes", ["Node", "State", "Applied up to", "Assigns/s", "Uploads/s", "Uploads, last minute", "Commit p99", "WAL", "Version", "Zone"],
     nodes.map((node, index) => [
       node.address, createNodeState(node), node.report ? formatCount(node.report.appliedIndex) : "–",
       formatRate([lanes[index]], "assigns"), formatRate([lanes[index]], "commits"),
       createSparkline(samples.map((sample) => sumRates([sample[index]], "commits"))),
-      formatLatency([lanes[index]], 0.99), node.report ? formatBytes(node.report.walBytes) : "–", node.report?.version ?? "–",
+      formatLatency([lanes[index]], 0.99), node.report ? formatBytes(node.report.walBytes) : "–", node.report?.version ?? "–", node.report?.zone || "–",
     ]));
 }

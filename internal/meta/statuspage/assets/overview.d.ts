@@ -2,14 +2,18 @@
 
 interface Overview {
   clusterId: string; address: string; isCurrent: boolean;
-  uploads: Verdict; reads: Verdict; data: Verdict; problems: string[];
+  uploads: Verdict; reads: Verdict; data: Verdict; problems: string[]; warnings: string[]; racks: RackSummary[];
   metadata: MetadataNode[]; index: IndexNode[]; storage: ClusterStatus; serverStates: Record<string, Verdict>;
 }
 interface Verdict { level: "ok" | "warning" | "failing" | "unknown"; summary: string }
 interface MetadataNode { index: number; address: string; revoked: boolean; chosenIndex: number; report: NodeReport | null }
-interface IndexNode { address: string; state: string; cause: string; appliedSequence: number; version: string }
+interface IndexNode { address: string; state: string; cause: string; appliedSequence: number; version: string; zone: string }
+interface RackSummary {
+  zone: string; rack: string; maintenanceCount: number; unreachableCount: number; isolatedCount: number; readyCount: number;
+  maintenanceEndUnix: number; capacityBytes: number; freeBytes: number;
+}
 interface NodeReport {
-  version: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;
+  version: string; zone: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;
   counters: Record<string, number>; commitLatency: Bucket[]; commitCount: number;
 }
 interface Bucket { seconds: number; count: number }

@@ -2,6 +2,7 @@
 
 import { createElement, createTile, fillTable, formatBytes, formatCount, getElement, sumValues, updateChildren, updateText } from "./elements.js";
 import { renderLanes } from "./lanes.js";
+import { renderRacks } from "./racks.js";
 import { renderServers } from "./servers.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -18,6 +19,8 @@ function renderHealth(overview) {
   const causes = overview.problems.slice(verdicts.filter(([, verdict]) => verdict.level !== "ok").length);
   updateChildren("problems", causes.map((text) => createElement("li", "", text)));
   getElement("problems").hidden = causes.length === 0;
+  updateChildren("warnings", overview.warnings.map((text) => createElement("li", "", text)));
+  getElement("warnings").hidden = overview.warnings.length === 0;
 }
 
 /** @type {(overview: Overview) => void} */
@@ -38,8 +41,8 @@ function renderTotals({ storage, isCurrent }) {
 /** @type {(nodes: IndexNode[]) => void} */
 function renderIndex(nodes) {
   getElement("index-section").hidden = nodes.length === 0;
-  fillTable("index", ["Node", "State", "Applied up to", "Version"], nodes.map((node) => [
-    node.address, createElement("b", node.cause ? "failing" : "ok", node.state), node.version ? formatCount(node.appliedSequence) : "–", node.version || "–",
+  fillTable("index", ["Node", "State", "Applied up to", "Version", "Zone"], nodes.map((node) => [
+    node.address, createElement("b", node.cause ? "failing" : "ok", node.state), node.version ? formatCount(node.appliedSequence) : "–", node.version || "–", node.zone || "–",
   ]));
 }
 
@@ -62,6 +65,7 @@ function renderOverview(overview) {
   renderTotals(overview);
   renderLanes(overview.metadata);
   renderIndex(overview.index);
+  renderRacks(overview);
   renderServers(overview);
   renderJobs(overview.storage);
   getElement("login").hidden = true;
