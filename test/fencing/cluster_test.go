@@ -39,6 +39,7 @@ type cluster struct {
 	t                 *testing.T
 	network           *network
 	client            *http.Client
+	peers             *rpc.Pool
 	admin             *rpc.Client
 	metadataAddresses []string
 	metadata          []*metaserver.Server
@@ -85,7 +86,7 @@ func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap fu
 		clientEndpoint := c.network.listen("client:1")
 		c.client = clientEndpoint.NewHTTPClient()
 		pool := rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: clientEndpoint.connect})
-		c.admin = pool.Client(c.metadataAddresses[0])
+		c.peers, c.admin = pool, pool.Client(c.metadataAddresses[0])
 		t.Cleanup(func() {
 			pool.Close()
 			_ = clientEndpoint.Close()
@@ -210,9 +211,13 @@ func (s *server) copyDisks() []disk { return copyDisks(s.mounts.ListDisks()...) 
 func (s *server) checkReady() error { return s.service.CheckReady(context.Background()) }
 
 func (s *server) countFetchedFiles() float64 {
+	return s.getCounter("smalti_volume_fetched_files_total")
+}
+
+func (s *server) getCounter(name string) float64 {
 	families, _ := s.environment.Gatherer.Gather()
 	for _, family := range families {
-		if family.GetName() == "smalti_volume_fetched_files_total" {
+		if family.GetName() == name {
 			return family.Metric[0].GetCounter().GetValue()
 		}
 	}

@@ -4,18 +4,20 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
-	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/stripeclient"
 )
 
 // fileCost is charged for each file besides its bytes, which covers the seek to its header.
 const fileCost = 8 << 10
+
+const retryTimeout = 30 * time.Second
 
 // listLiveKeys returns the files that the stripe must have: all that are saved, apart from those whose tombstones two catalogs have synced.
 // With pinsFiles, their copies outlast a later delete until release is called.
@@ -35,16 +37,25 @@ func (t *task) listLiveKeys(ctx context.Context, pinsFiles bool) (live bitmap.Bi
 		states, err = t.loadFinalStates(ctx) // These have each delete that has preceded its pin.
 	}
 	if err == nil {
-		err = t.service.manager.PersistVolume(ctx, t.volume, states.Deleted)
+		err = retryStep(ctx, func() error { return t.service.manager.PersistVolume(ctx, t.volume, states.Deleted) })
 	}
 	return bitmap.Bitmap(states.GetCommitted()).Subtract(states.GetDeleted()), release, err
 }
 
-func (t *task) loadFinalStates(ctx context.Context) (*protocol.GetFileStatesResponse, error) {
-	states, err := t.LoadStates(ctx)
-	for err != nil && async.Sleep(ctx, metaclient.HeartbeatInterval) && !t.IsClosed() {
-		states, err = t.LoadStates(ctx)
+// retryStep repeats a step that has no effect on the shards for up to retryTimeout, so that a short fault aborts no stripe.
+func retryStep(ctx context.Context, step func() error) error {
+	deadline, err := time.Now().Add(retryTimeout), step()
+	for err != nil && time.Now().Before(deadline) && async.Sleep(ctx, time.Second) {
+		err = step()
 	}
+	return err
+}
+
+func (t *task) loadFinalStates(ctx context.Context) (states *protocol.GetFileStatesResponse, err error) {
+	err = retryStep(ctx, func() (err error) {
+		states, err = t.LoadStates(ctx)
+		return err
+	})
 	if err == nil && (states.Volume.GetState() != protocol.VolumeState_VOLUME_STATE_SEALED || states.IsDropped() || states.Volume.MayLackFiles) {
 		err = fmt.Errorf("the files of volume %d are not final", t.volume.Id)
 	}

@@ -9,7 +9,8 @@ func (f *File) getCacheKey(index uint32) readcache.Key {
 // openCached opens the file without the disk, if its first block is cached and may be served.
 func (f *File) openCached() bool {
 	block := f.replica.service.cache.Get(f.getCacheKey(0))
-	if block == nil || !f.replica.IsLive(f.key, block.Info.Digest) {
+	// The download of a longer file needs a lease on the stripe.
+	if block == nil || !f.replica.IsLive(f.key, block.Info.Digest) || f.replica.IsIndex() && block.Info.Size > readcache.BlockSize {
 		block.Release()
 		return false
 	}
@@ -21,7 +22,7 @@ func (f *File) openCached() bool {
 func (f *File) findCached(offset, length int64) (start, end int, found bool) {
 	index, start := uint32(offset/readcache.BlockSize), int(offset%readcache.BlockSize)
 	end = int(min(int64(start)+length, readcache.BlockSize))
-	if !f.isLocal() {
+	if !f.isLocal() && f.encoded == nil {
 		return 0, 0, false
 	}
 	if f.cached != nil && f.cachedIndex == index {

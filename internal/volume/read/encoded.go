@@ -2,11 +2,11 @@ package read
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/readcache"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copies"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -40,8 +40,29 @@ func (f *File) openEncoded(ctx context.Context) (isEncoded bool, err error) {
 
 // readEncoded returns a prefix of the range from the stripe. Other replicas are asked only if that fails.
 func (f *File) readEncoded(ctx context.Context, offset, length int64) []byte {
-	content, _ := f.encoded.Next(ctx, offset, length, cmp.Or(f.BufferSize, length)) // The other replicas report the same error.
+	cacheKey, start := f.getCacheKey(uint32(offset/readcache.BlockSize)), offset%readcache.BlockSize
+	maxLength := min(f.limitLength(length), readcache.BlockSize-start, storage.MaxReadLength)
+	if block := f.replica.service.cache.RecordMiss(cacheKey, int(maxLength), &f.Info, encodedContent{ctx, f.encoded}); block != nil {
+		f.setCached(block, cacheKey.Block)
+		return block.Content[start : start+maxLength]
+	}
+	content, _ := f.encoded.Next(ctx, offset, length, f.limitLength(length)) // The other replicas report the same error.
 	return content
+}
+
+// encodedContent implements io.ReaderAt for ranges inside the file.
+type encodedContent struct {
+	ctx  context.Context
+	file *stripeclient.File
+}
+
+func (c encodedContent) ReadAt(output []byte, offset int64) (count int, err error) {
+	for count < len(output) && err == nil {
+		var content []byte
+		content, err = c.file.Next(c.ctx, offset+int64(count), int64(len(output)-count), storage.MaxReadLength)
+		count += copy(output[count:], content)
+	}
+	return count, err
 }
 
 // findEncodedSize returns 0 if the shards do not answer in time.
