@@ -75,6 +75,7 @@ func main() {
 		kong.Name("smalti"),
 		kong.Description("An object store whose metadata runs on a leaderless replicated log."),
 		kong.Vars{"version": "smalti " + version.Get()},
+		config.NameVariables("SMALTI"),
 		kong.DefaultEnvars("SMALTI"),
 		kong.OptionFunc(config.RegisterPathTypes),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
