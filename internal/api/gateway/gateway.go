@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -17,9 +18,11 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/api/tus"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -54,6 +57,8 @@ type Server struct {
 	config      Config
 	client      *client.Client
 	authorities *atomic.Pointer[x509.CertPool]
+	index       *indexclient.Client
+	tus         *tus.Handler
 	*authorizer
 	uploader                                    uploader
 	deleteLimiter                               *admission.DeleteLimiter
@@ -83,6 +88,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store),
 		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
 		deleteLimiter: environment.Admission.NewDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
+	}
+	s.index = indexclient.Connect(store.MetadataNodes())
+	if s.tus, err = s.newTusHandler(environment); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,
@@ -117,7 +126,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// SeaweedFS's clients send their requests to the leader that this names.
 		httpapi.WriteJSON(w, r, http.StatusOK, map[string]any{"IsLeader": true, "Leader": s.getLocation(r).URL, "Peers": []string{}})
 	default:
-		if err = httpapi.CheckFilePath(path); err == nil {
+		if tus.HasPath(path) {
+			err = s.tus.ServeRequest(w, r)
+		} else if err = httpapi.CheckFilePath(path); err == nil {
 			err = s.files.ServeFile(w, r)
 		}
 	}
@@ -134,9 +145,10 @@ func writeError(w http.ResponseWriter, err error) {
 	httpapi.WriteError(w, err)
 }
 
-// Run closes the client when ctx ends.
+// Run closes the lease on the index when ctx ends, and then the client, whose connections that needs.
 func (s *Server) Run(ctx context.Context) error {
-	<-ctx.Done()
+	s.index.Run(ctx)
+	s.tus.Close()
 	return s.client.Close()
 }
 

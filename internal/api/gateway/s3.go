@@ -1,29 +1,24 @@
 package gateway
 
 import (
-	"context"
-
 	"github.com/mosaic-lens/smalti/internal/api/s3"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/content"
-	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
 // S3Server is a gateway that also serves S3, as its node.SecondaryAPI. The two APIs share the client and the memory limit.
 type S3Server struct {
 	*Server
-	index   *indexclient.Client
 	handler *s3.Handler
 }
 
 // AddS3 returns the service that replaces s. domains is s3.Config.Domains.
 func (s *Server) AddS3(domains []string, environment node.Environment) *S3Server {
-	index := indexclient.Connect(s.client.MetadataNodes())
-	return &S3Server{Server: s, index: index, handler: s3.NewHandler(s3.Config{
+	return &S3Server{Server: s, handler: s3.NewHandler(s3.Config{
 		Config: objects.Config{
-			Index: index, Files: content.NewStore(s.client.WithCollection(protocol.ObjectCollection), index),
+			Index: s.index, Files: content.NewStore(s.client.WithCollection(protocol.ObjectCollection), s.index),
 			UploadBuffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout,
 		},
 		ReadBuffers: s.readBuffers, Domains: domains, Logger: environment.Logger, Metrics: environment.Metrics,
@@ -32,9 +27,3 @@ func (s *Server) AddS3(domains []string, environment node.Environment) *S3Server
 
 // GetSecondaryAPI implements node.SecondaryService.
 func (s *S3Server) GetSecondaryAPI() node.SecondaryAPI { return s.handler }
-
-// Run closes the lease on the index before the client, whose connections that needs.
-func (s *S3Server) Run(ctx context.Context) error {
-	s.index.Run(ctx)
-	return s.Server.Run(ctx)
-}

@@ -45,7 +45,7 @@
 //	      └─ abort, expiry or DeleteBucket ─────────────────────────────────────────────────┘
 //
 // CollectUploads moves the parts of a FINISHED or DISCARDED upload to the garbage queue in bounded
-// steps, and removes a DISCARDED upload with its last part.
+// steps, and removes a DISCARDED upload with its last part. A TOKEN_COUNTER row has no parts, and only expires.
 //
 // # Time and versions
 //

@@ -54,7 +54,7 @@ func (v *view) findUpload(ref *schema.UploadRef) (*schema.Upload, schema.Status)
 	upload := v.readUpload(ref.Id)
 	switch {
 	case upload != nil && upload.Multipart.GetBucketId() == ref.BucketId && upload.Multipart.GetName() == ref.Name &&
-		v.isUploadVisible(upload):
+		v.isUploadVisible(upload) && upload.Phase != schema.Upload_TOKEN_COUNTER:
 		return upload, schema.Status_OK
 	case ref.BucketId != 0 && !v.hasRow(makeBucketKey(ref.BucketId)):
 		return nil, schema.Status_NO_SUCH_BUCKET
@@ -98,6 +98,9 @@ func (t *transaction) createUpload(operation *schema.CreateUpload, result *schem
 	target := operation.Multipart
 	if target != nil && t.getBucket(target.BucketId) == nil {
 		return schema.Status_NO_SUCH_BUCKET
+	}
+	if operation.TokenUse != nil && !t.countTokenUse(operation.TokenUse) {
+		return schema.Status_LIMIT_EXCEEDED
 	}
 	result.UploadId = append(binary.BigEndian.AppendUint64(nil, t.issueID()), operation.Nonce...)
 	upload := &schema.Upload{Id: result.UploadId, CreateTimeMs: t.state.TimeMs, Multipart: target, Resumable: operation.Resumable}

@@ -1670,9 +1670,11 @@ func (x *DeleteObject) GetCondition() *Condition {
 type CreateUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes, which make the upload id unguessable.
-	Nonce         []byte           `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Multipart     *MultipartTarget `protobuf:"bytes,2,opt,name=multipart,proto3" json:"multipart,omitempty"`
-	Resumable     *ResumableTarget `protobuf:"bytes,3,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	Nonce     []byte           `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Multipart *MultipartTarget `protobuf:"bytes,2,opt,name=multipart,proto3" json:"multipart,omitempty"`
+	Resumable *ResumableTarget `protobuf:"bytes,3,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// If set, the operation gets LIMIT_EXCEEDED once this token has created max_count uploads.
+	TokenUse      *TokenUse `protobuf:"bytes,4,opt,name=token_use,json=tokenUse,proto3" json:"token_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,6 +1730,66 @@ func (x *CreateUpload) GetResumable() *ResumableTarget {
 	return nil
 }
 
+func (x *CreateUpload) GetTokenUse() *TokenUse {
+	if x != nil {
+		return x.TokenUse
+	}
+	return nil
+}
+
+// TokenUse identifies the upload token that authorizes a resumable upload.
+type TokenUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       uint64                 `protobuf:"fixed64,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	MaxCount      uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUse) Reset() {
+	*x = TokenUse{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUse) ProtoMessage() {}
+
+func (x *TokenUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
+func (*TokenUse) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TokenUse) GetTokenId() uint64 {
+	if x != nil {
+		return x.TokenId
+	}
+	return 0
+}
+
+func (x *TokenUse) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
 // UploadRef matches a multipart upload of this bucket and name or, if both are unset, a resumable upload.
 type UploadRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1740,7 +1802,7 @@ type UploadRef struct {
 
 func (x *UploadRef) Reset() {
 	*x = UploadRef{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1814,7 @@ func (x *UploadRef) String() string {
 func (*UploadRef) ProtoMessage() {}
 
 func (x *UploadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1827,7 @@ func (x *UploadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRef.ProtoReflect.Descriptor instead.
 func (*UploadRef) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UploadRef) GetId() []byte {
@@ -1801,7 +1863,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1875,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1888,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutPart) GetUpload() *UploadRef {
@@ -1868,7 +1930,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1942,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1955,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CompleteUpload) GetUpload() *UploadRef {
@@ -1941,7 +2003,7 @@ type ListedPart struct {
 
 func (x *ListedPart) Reset() {
 	*x = ListedPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2015,7 @@ func (x *ListedPart) String() string {
 func (*ListedPart) ProtoMessage() {}
 
 func (x *ListedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2028,7 @@ func (x *ListedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedPart.ProtoReflect.Descriptor instead.
 func (*ListedPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListedPart) GetNumber() uint32 {
@@ -1993,7 +2055,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2067,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2080,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbortUpload) GetUpload() *UploadRef {
@@ -2040,7 +2102,7 @@ type AppendPart struct {
 
 func (x *AppendPart) Reset() {
 	*x = AppendPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2114,7 @@ func (x *AppendPart) String() string {
 func (*AppendPart) ProtoMessage() {}
 
 func (x *AppendPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2127,7 @@ func (x *AppendPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendPart.ProtoReflect.Descriptor instead.
 func (*AppendPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AppendPart) GetUploadId() []byte {
@@ -2101,7 +2163,7 @@ type FinishUpload struct {
 
 func (x *FinishUpload) Reset() {
 	*x = FinishUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2175,7 @@ func (x *FinishUpload) String() string {
 func (*FinishUpload) ProtoMessage() {}
 
 func (x *FinishUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2188,7 @@ func (x *FinishUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpload.ProtoReflect.Descriptor instead.
 func (*FinishUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinishUpload) GetUploadId() []byte {
@@ -2153,7 +2215,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2227,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2240,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateBucket) GetName() string {
@@ -2210,7 +2272,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2284,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2297,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfigureBucket) GetBucketId() uint64 {
@@ -2290,7 +2352,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2364,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2377,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteBucket) GetBucketId() uint64 {
@@ -2334,7 +2396,7 @@ type DeleteAccessKey struct {
 
 func (x *DeleteAccessKey) Reset() {
 	*x = DeleteAccessKey{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2408,7 @@ func (x *DeleteAccessKey) String() string {
 func (*DeleteAccessKey) ProtoMessage() {}
 
 func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2421,7 @@ func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAccessKey.ProtoReflect.Descriptor instead.
 func (*DeleteAccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteAccessKey) GetId() string {
@@ -2379,7 +2441,7 @@ type AcquireHold struct {
 
 func (x *AcquireHold) Reset() {
 	*x = AcquireHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2453,7 @@ func (x *AcquireHold) String() string {
 func (*AcquireHold) ProtoMessage() {}
 
 func (x *AcquireHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2466,7 @@ func (x *AcquireHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireHold.ProtoReflect.Descriptor instead.
 func (*AcquireHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcquireHold) GetDurationMs() int64 {
@@ -2425,7 +2487,7 @@ type RenewHold struct {
 
 func (x *RenewHold) Reset() {
 	*x = RenewHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2499,7 @@ func (x *RenewHold) String() string {
 func (*RenewHold) ProtoMessage() {}
 
 func (x *RenewHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2512,7 @@ func (x *RenewHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewHold.ProtoReflect.Descriptor instead.
 func (*RenewHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewHold) GetId() uint64 {
@@ -2476,7 +2538,7 @@ type ReleaseHold struct {
 
 func (x *ReleaseHold) Reset() {
 	*x = ReleaseHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2550,7 @@ func (x *ReleaseHold) String() string {
 func (*ReleaseHold) ProtoMessage() {}
 
 func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2563,7 @@ func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHold.ProtoReflect.Descriptor instead.
 func (*ReleaseHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReleaseHold) GetId() uint64 {
@@ -2638,11 +2700,15 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\fDeleteObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
-	"\tcondition\x18\x03 \x01(\v2\x17.smalti.index.ConditionR\tcondition\"\x9e\x01\n" +
+	"\tcondition\x18\x03 \x01(\v2\x17.smalti.index.ConditionR\tcondition\"\xd3\x01\n" +
 	"\fCreateUpload\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12;\n" +
 	"\tmultipart\x18\x02 \x01(\v2\x1d.smalti.index.MultipartTargetR\tmultipart\x12;\n" +
-	"\tresumable\x18\x03 \x01(\v2\x1d.smalti.index.ResumableTargetR\tresumable\"L\n" +
+	"\tresumable\x18\x03 \x01(\v2\x1d.smalti.index.ResumableTargetR\tresumable\x123\n" +
+	"\ttoken_use\x18\x04 \x01(\v2\x16.smalti.index.TokenUseR\btokenUse\"B\n" +
+	"\bTokenUse\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\x06R\atokenId\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"L\n" +
 	"\tUploadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\x04R\bbucketId\x12\x12\n" +
@@ -2709,7 +2775,7 @@ func file_internal_index_schema_commands_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_commands_proto_rawDescData
 }
 
-var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Command)(nil),         // 0: smalti.index.Command
 	(*OpenLease)(nil),       // 1: smalti.index.OpenLease
@@ -2732,31 +2798,32 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*UpdateObject)(nil),    // 18: smalti.index.UpdateObject
 	(*DeleteObject)(nil),    // 19: smalti.index.DeleteObject
 	(*CreateUpload)(nil),    // 20: smalti.index.CreateUpload
-	(*UploadRef)(nil),       // 21: smalti.index.UploadRef
-	(*PutPart)(nil),         // 22: smalti.index.PutPart
-	(*CompleteUpload)(nil),  // 23: smalti.index.CompleteUpload
-	(*ListedPart)(nil),      // 24: smalti.index.ListedPart
-	(*AbortUpload)(nil),     // 25: smalti.index.AbortUpload
-	(*AppendPart)(nil),      // 26: smalti.index.AppendPart
-	(*FinishUpload)(nil),    // 27: smalti.index.FinishUpload
-	(*CreateBucket)(nil),    // 28: smalti.index.CreateBucket
-	(*ConfigureBucket)(nil), // 29: smalti.index.ConfigureBucket
-	(*DeleteBucket)(nil),    // 30: smalti.index.DeleteBucket
-	(*DeleteAccessKey)(nil), // 31: smalti.index.DeleteAccessKey
-	(*AcquireHold)(nil),     // 32: smalti.index.AcquireHold
-	(*RenewHold)(nil),       // 33: smalti.index.RenewHold
-	(*ReleaseHold)(nil),     // 34: smalti.index.ReleaseHold
-	(*NodeReport)(nil),      // 35: smalti.index.NodeReport
-	(*Credential)(nil),      // 36: smalti.index.Credential
-	(*AccessKey)(nil),       // 37: smalti.index.AccessKey
-	(*Settings)(nil),        // 38: smalti.index.Settings
-	(*Content)(nil),         // 39: smalti.index.Content
-	(*Metadata)(nil),        // 40: smalti.index.Metadata
-	(*Pair)(nil),            // 41: smalti.index.Pair
-	(*Checksum)(nil),        // 42: smalti.index.Checksum
-	(*MultipartTarget)(nil), // 43: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 44: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),    // 45: smalti.index.BucketConfig
+	(*TokenUse)(nil),        // 21: smalti.index.TokenUse
+	(*UploadRef)(nil),       // 22: smalti.index.UploadRef
+	(*PutPart)(nil),         // 23: smalti.index.PutPart
+	(*CompleteUpload)(nil),  // 24: smalti.index.CompleteUpload
+	(*ListedPart)(nil),      // 25: smalti.index.ListedPart
+	(*AbortUpload)(nil),     // 26: smalti.index.AbortUpload
+	(*AppendPart)(nil),      // 27: smalti.index.AppendPart
+	(*FinishUpload)(nil),    // 28: smalti.index.FinishUpload
+	(*CreateBucket)(nil),    // 29: smalti.index.CreateBucket
+	(*ConfigureBucket)(nil), // 30: smalti.index.ConfigureBucket
+	(*DeleteBucket)(nil),    // 31: smalti.index.DeleteBucket
+	(*DeleteAccessKey)(nil), // 32: smalti.index.DeleteAccessKey
+	(*AcquireHold)(nil),     // 33: smalti.index.AcquireHold
+	(*RenewHold)(nil),       // 34: smalti.index.RenewHold
+	(*ReleaseHold)(nil),     // 35: smalti.index.ReleaseHold
+	(*NodeReport)(nil),      // 36: smalti.index.NodeReport
+	(*Credential)(nil),      // 37: smalti.index.Credential
+	(*AccessKey)(nil),       // 38: smalti.index.AccessKey
+	(*Settings)(nil),        // 39: smalti.index.Settings
+	(*Content)(nil),         // 40: smalti.index.Content
+	(*Metadata)(nil),        // 41: smalti.index.Metadata
+	(*Pair)(nil),            // 42: smalti.index.Pair
+	(*Checksum)(nil),        // 43: smalti.index.Checksum
+	(*MultipartTarget)(nil), // 44: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil), // 45: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),    // 46: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	3,  // 0: smalti.index.Command.batch:type_name -> smalti.index.Batch
@@ -2770,55 +2837,56 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	10, // 8: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
 	12, // 9: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
 	13, // 10: smalti.index.Batch.operations:type_name -> smalti.index.Operation
-	35, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
+	36, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
 	9,  // 12: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
 	11, // 13: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
-	36, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
+	37, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
 	14, // 15: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
 	15, // 16: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
 	17, // 17: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
 	18, // 18: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
 	19, // 19: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
 	20, // 20: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
-	22, // 21: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
-	23, // 22: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
-	25, // 23: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
-	26, // 24: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
-	27, // 25: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
-	28, // 26: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
-	29, // 27: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
-	30, // 28: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
-	37, // 29: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
-	31, // 30: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
-	32, // 31: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
-	33, // 32: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
-	34, // 33: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
-	38, // 34: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
+	23, // 21: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
+	24, // 22: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
+	26, // 23: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
+	27, // 24: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
+	28, // 25: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
+	29, // 26: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
+	30, // 27: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
+	31, // 28: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
+	38, // 29: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
+	32, // 30: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
+	33, // 31: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
+	34, // 32: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
+	35, // 33: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
+	39, // 34: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
 	16, // 35: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	39, // 36: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	40, // 37: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	41, // 38: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	40, // 36: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	41, // 37: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	42, // 38: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
 	16, // 39: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	40, // 40: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	41, // 41: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	42, // 42: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	41, // 40: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	42, // 41: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	43, // 42: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
 	16, // 43: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	43, // 44: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	44, // 45: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	21, // 46: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	39, // 47: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	21, // 48: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	16, // 49: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	24, // 50: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	42, // 51: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	21, // 52: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	39, // 53: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	45, // 54: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	44, // 44: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	45, // 45: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	21, // 46: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	22, // 47: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	40, // 48: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	22, // 49: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	16, // 50: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	25, // 51: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	43, // 52: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	22, // 53: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	40, // 54: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	46, // 55: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }
@@ -2862,14 +2930,14 @@ func file_internal_index_schema_commands_proto_init() {
 		(*Operation_ChangeSettings)(nil),
 	}
 	file_internal_index_schema_commands_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_index_schema_commands_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_index_schema_commands_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_commands_proto_rawDesc), len(file_internal_index_schema_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,7 @@ const (
 	Status_OFFSET_MISMATCH  Status = 17
 	Status_LENGTH_EXCEEDED  Status = 18
 	Status_ALREADY_FINISHED Status = 19
-	// There are too many holds, or too many parts.
+	// There are too many holds, parts, or uploads of one token.
 	Status_LIMIT_EXCEEDED      Status = 20
 	Status_NODE_COUNT_MISMATCH Status = 21
 )
@@ -221,6 +221,8 @@ const (
 	Upload_FINISHED Upload_Phase = 3
 	// It is invisible, and its parts are moving to the garbage queue.
 	Upload_DISCARDED Upload_Phase = 4
+	// The row only counts the uploads that one token has created. No client can address it.
+	Upload_TOKEN_COUNTER Upload_Phase = 5
 )
 
 // Enum value maps for Upload_Phase.
@@ -231,13 +233,15 @@ var (
 		2: "UNLINKED",
 		3: "FINISHED",
 		4: "DISCARDED",
+		5: "TOKEN_COUNTER",
 	}
 	Upload_Phase_value = map[string]int32{
-		"OPEN":      0,
-		"LINKED":    1,
-		"UNLINKED":  2,
-		"FINISHED":  3,
-		"DISCARDED": 4,
+		"OPEN":          0,
+		"LINKED":        1,
+		"UNLINKED":      2,
+		"FINISHED":      3,
+		"DISCARDED":     4,
+		"TOKEN_COUNTER": 5,
 	}
 )
 
@@ -1497,6 +1501,7 @@ type Upload struct {
 	ExpireTimeMs int64 `protobuf:"varint,10,opt,name=expire_time_ms,json=expireTimeMs,proto3" json:"expire_time_ms,omitempty"`
 	// The index does not own this file.
 	FinishedFileId []byte `protobuf:"bytes,11,opt,name=finished_file_id,json=finishedFileId,proto3" json:"finished_file_id,omitempty"`
+	TokenUseCount  uint32 `protobuf:"varint,12,opt,name=token_use_count,json=tokenUseCount,proto3" json:"token_use_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1606,6 +1611,13 @@ func (x *Upload) GetFinishedFileId() []byte {
 		return x.FinishedFileId
 	}
 	return nil
+}
+
+func (x *Upload) GetTokenUseCount() uint32 {
+	if x != nil {
+		return x.TokenUseCount
+	}
+	return 0
 }
 
 type MultipartTarget struct {
@@ -2315,7 +2327,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\bchecksum\x18\b \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x122\n" +
 	"\bmetadata\x18\t \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12&\n" +
 	"\x04tags\x18\n" +
-	" \x03(\v2\x12.smalti.index.PairR\x04tags\"\xa6\x04\n" +
+	" \x03(\v2\x12.smalti.index.PairR\x04tags\"\xe1\x04\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.smalti.index.Upload.PhaseR\x05phase\x12$\n" +
@@ -2329,14 +2341,16 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x06offset\x18\t \x01(\x04R\x06offset\x12$\n" +
 	"\x0eexpire_time_ms\x18\n" +
 	" \x01(\x03R\fexpireTimeMs\x12(\n" +
-	"\x10finished_file_id\x18\v \x01(\fR\x0efinishedFileId\"H\n" +
+	"\x10finished_file_id\x18\v \x01(\fR\x0efinishedFileId\x12&\n" +
+	"\x0ftoken_use_count\x18\f \x01(\rR\rtokenUseCount\"[\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06LINKED\x10\x01\x12\f\n" +
 	"\bUNLINKED\x10\x02\x12\f\n" +
 	"\bFINISHED\x10\x03\x12\r\n" +
-	"\tDISCARDED\x10\x04\"\xd2\x01\n" +
+	"\tDISCARDED\x10\x04\x12\x11\n" +
+	"\rTOKEN_COUNTER\x10\x05\"\xd2\x01\n" +
 	"\x0fMultipartTarget\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +

@@ -1104,6 +1104,11 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenUseCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenUseCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.FinishedFileId) > 0 {
 		i -= len(m.FinishedFileId)
 		copy(dAtA[i:], m.FinishedFileId)
@@ -2159,6 +2164,9 @@ func (m *Upload) SizeVT() (n int) {
 	l = len(m.FinishedFileId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenUseCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenUseCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5459,6 +5467,25 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.FinishedFileId = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUseCount", wireType)
+			}
+			m.TokenUseCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenUseCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9896,6 +9923,25 @@ func (m *Upload) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FinishedFileId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUseCount", wireType)
+			}
+			m.TokenUseCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenUseCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

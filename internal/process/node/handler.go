@@ -129,7 +129,7 @@ func (h *handler) applyCORS(w http.ResponseWriter, r *http.Request) bool {
 	header.Set("Access-Control-Allow-Origin", origin)
 	header.Set("Access-Control-Expose-Headers", "*")
 	if isPreflight {
-		header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
+		header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, PATCH, DELETE")
 		header.Set("Access-Control-Allow-Headers", "Authorization, *")
 		header.Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)

@@ -1,0 +1,7 @@
+.PHONY: test-tus
+test-tus: ## Interrupt a tus upload of 500 MB three times, and wait until no part is left (4 GB in TMPDIR)
+	go test -count=1 -v ./test/tus -video-size 500000000 -wait-for-collection
+
+.PHONY: fuzz-tus
+fuzz-tus: ## Fuzz the parser of a tus creation, for FUZZ_TIME
+	go test ./internal/api/tus -run '^$$' -fuzz FuzzCreation -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s
