@@ -116,6 +116,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/index/indexrpc
             - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/internal/disk/catalog
+            - github.com/mosaic-lens/smalti/internal/erasure/codec
             - github.com/mosaic-lens/smalti/internal/disk/storage
         volume:
           list-mode: lax

@@ -7,7 +7,7 @@ func (v *Volume) ReplicaSet() replicaset.Set[*VolumeMember] { return v.GetReplic
 
 // Membership implements replicaset.Replica.
 func (m *VolumeMember) Membership() replicaset.Member {
-	return replicaset.Member{ID: m.GetId(), Replaces: m.GetReplaces()}
+	return replicaset.Member{ID: m.GetId(), Replaces: m.GetReplaces(), IsIndex: m.GetIsIndex()}
 }
 
 // IsVoter is false if m is nil.

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/mosaic-lens/smalti/internal/net/rpc"
+import (
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
 
 // The procedures of a metadata node for encoded volumes.
 var (
@@ -23,3 +26,16 @@ const (
 func (v *Volume) HasRemovedStripe(number uint32) bool {
 	return number != 0 && number < v.GetNextStripe() && number != v.GetStripe().GetNumber() && number != v.GetPendingStripe().GetNumber()
 }
+
+// SetSeenHistory implements WitnessRequest.
+func (x *ListShardGroupsRequest) SetSeenHistory(positions []*history.Position) {
+	x.SeenHistory = positions
+}
+
+// SetSeenHistory implements WitnessRequest.
+func (x *ActivateStripeRequest) SetSeenHistory(positions []*history.Position) {
+	x.SeenHistory = positions
+}
+
+// SetSeenHistory implements WitnessRequest.
+func (x *AbortStripeRequest) SetSeenHistory(positions []*history.Position) { x.SeenHistory = positions }

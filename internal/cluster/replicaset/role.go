@@ -47,6 +47,8 @@ type Member struct {
 	ID uint32
 	// Replaces is the id of the replica that this one is taking over from, or 0.
 	Replaces uint32
+	// IsIndex is set if the replica reads its files from the volume's stripe. It changes no role and no quorum.
+	IsIndex bool
 }
 
 // Role returns the role of m.

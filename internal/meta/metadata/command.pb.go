@@ -101,7 +101,7 @@ const (
 	// Grants compaction to replica, superseding any earlier grant.
 	VolumeChange_START_COMPACTION  VolumeChange_Action = 5
 	VolumeChange_FINISH_COMPACTION VolumeChange_Action = 6
-	// Sets the reservation of every replica to size_bytes.
+	// Sets the reservation of every replica whose is_index equals that of the change to size_bytes.
 	VolumeChange_RESERVE VolumeChange_Action = 7
 	// Retires a sealed volume that has no live files, or only lost disks; final one window later.
 	VolumeChange_DROP VolumeChange_Action = 8
@@ -112,6 +112,16 @@ const (
 	VolumeChange_CLEAR_VOTER VolumeChange_Action = 10
 	// From cluster version 4 on, for a sealed volume: every key below expiry.end_key expires no later than expiry says.
 	VolumeChange_LIMIT_EXPIRY VolumeChange_Action = 50
+	// The remaining actions are for a sealed volume, from cluster version 4 on.
+	// Sets the start of the age at which the volume is encoded to stripe.time_unix.
+	VolumeChange_START_COOLING    VolumeChange_Action = 70
+	VolumeChange_REQUEST_ENCODING VolumeChange_Action = 71
+	// Adds a pending stripe, and reserves its shards.
+	VolumeChange_BEGIN_STRIPE VolumeChange_Action = 72
+	// Starts the return to full replicas, removes any pending stripe and request, and includes START_COOLING.
+	VolumeChange_RETIRE_STRIPE VolumeChange_Action = 73
+	// Removes the stripe with stripe.id: a pending one, or a retiring one without an index replica.
+	VolumeChange_REMOVE_STRIPE VolumeChange_Action = 74
 )
 
 // Enum value maps for VolumeChange_Action.
@@ -129,6 +139,11 @@ var (
 		9:  "ACCEPT_LOSS",
 		10: "CLEAR_VOTER",
 		50: "LIMIT_EXPIRY",
+		70: "START_COOLING",
+		71: "REQUEST_ENCODING",
+		72: "BEGIN_STRIPE",
+		73: "RETIRE_STRIPE",
+		74: "REMOVE_STRIPE",
 	}
 	VolumeChange_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -143,6 +158,11 @@ var (
 		"ACCEPT_LOSS":        9,
 		"CLEAR_VOTER":        10,
 		"LIMIT_EXPIRY":       50,
+		"START_COOLING":      70,
+		"REQUEST_ENCODING":   71,
+		"BEGIN_STRIPE":       72,
+		"RETIRE_STRIPE":      73,
+		"REMOVE_STRIPE":      74,
 	}
 )
 
@@ -228,6 +248,60 @@ func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
 	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25, 0}
 }
 
+type GroupChange_Action int32
+
+const (
+	GroupChange_ACTION_UNSPECIFIED GroupChange_Action = 0
+	// Reserves the member's size at target. No stripe that began earlier is activated unless the learner is removed.
+	GroupChange_ADD_LEARNER GroupChange_Action = 1
+	// Replaces the member by its learner.
+	GroupChange_PROMOTE_LEARNER GroupChange_Action = 2
+	GroupChange_REMOVE_LEARNER  GroupChange_Action = 3
+)
+
+// Enum value maps for GroupChange_Action.
+var (
+	GroupChange_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ADD_LEARNER",
+		2: "PROMOTE_LEARNER",
+		3: "REMOVE_LEARNER",
+	}
+	GroupChange_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ADD_LEARNER":        1,
+		"PROMOTE_LEARNER":    2,
+		"REMOVE_LEARNER":     3,
+	}
+)
+
+func (x GroupChange_Action) Enum() *GroupChange_Action {
+	p := new(GroupChange_Action)
+	*p = x
+	return p
+}
+
+func (x GroupChange_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupChange_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_meta_metadata_command_proto_enumTypes[3].Descriptor()
+}
+
+func (GroupChange_Action) Type() protoreflect.EnumType {
+	return &file_internal_meta_metadata_command_proto_enumTypes[3]
+}
+
+func (x GroupChange_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupChange_Action.Descriptor instead.
+func (GroupChange_Action) EnumDescriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29, 0}
+}
+
 // Command is the envelope. A node stops at a kind that it does not know, so a
 // new kind needs a new cluster version.
 type Command struct {
@@ -251,6 +325,8 @@ type Command struct {
 	//	*Command_DeclareLoss
 	//	*Command_SettleMembership
 	//	*Command_ConfigureCollection
+	//	*Command_FinishStripe
+	//	*Command_ChangeGroups
 	//	*Command_RecordBackup
 	//	*Command_ChangeRestore
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -448,6 +524,24 @@ func (x *Command) GetConfigureCollection() *ConfigureCollection {
 	return nil
 }
 
+func (x *Command) GetFinishStripe() *FinishStripe {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishStripe); ok {
+			return x.FinishStripe
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangeGroups() *ChangeGroups {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeGroups); ok {
+			return x.ChangeGroups
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordBackup() *RecordBackup {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RecordBackup); ok {
@@ -540,6 +634,14 @@ type Command_ConfigureCollection struct {
 	ConfigureCollection *ConfigureCollection `protobuf:"bytes,50,opt,name=configure_collection,json=configureCollection,proto3,oneof"`
 }
 
+type Command_FinishStripe struct {
+	FinishStripe *FinishStripe `protobuf:"bytes,70,opt,name=finish_stripe,json=finishStripe,proto3,oneof"`
+}
+
+type Command_ChangeGroups struct {
+	ChangeGroups *ChangeGroups `protobuf:"bytes,71,opt,name=change_groups,json=changeGroups,proto3,oneof"`
+}
+
 type Command_RecordBackup struct {
 	RecordBackup *RecordBackup `protobuf:"bytes,90,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
@@ -581,6 +683,10 @@ func (*Command_DeclareLoss) isCommand_Kind() {}
 func (*Command_SettleMembership) isCommand_Kind() {}
 
 func (*Command_ConfigureCollection) isCommand_Kind() {}
+
+func (*Command_FinishStripe) isCommand_Kind() {}
+
+func (*Command_ChangeGroups) isCommand_Kind() {}
 
 func (*Command_RecordBackup) isCommand_Kind() {}
 
@@ -1426,7 +1532,7 @@ func (x *KeyRequest) GetKeyLimit() uint32 {
 type ChangeVolumes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*VolumeChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	// If set, a compare-and-swap for every ADD_REPLICA on the number of moves ever
+	// If set, a compare-and-swap for every ADD_REPLICA and BEGIN_STRIPE on the number of moves ever
 	// started. Racing nodes move different volumes, so their epochs do not conflict,
 	// and together they would overfill the emptiest disk.
 	ExpectedStartedMoveCount *uint64 `protobuf:"varint,2,opt,name=expected_started_move_count,json=expectedStartedMoveCount,proto3,oneof" json:"expected_started_move_count,omitempty"`
@@ -1496,7 +1602,10 @@ type VolumeChange struct {
 	// With ACCEPT_LOSS: only lost disks have the map, which is a file of this import volume.
 	IsMapLost bool `protobuf:"varint,60,opt,name=is_map_lost,json=isMapLost,proto3" json:"is_map_lost,omitempty"`
 	// With LIMIT_EXPIRY.
-	Expiry        *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// With ADD_REPLICA, it needs an active stripe that is not retiring. From cluster version 4 on.
+	IsIndex       bool          `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
+	Stripe        *StripeChange `protobuf:"bytes,71,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1717,20 @@ func (x *VolumeChange) GetExpiry() *protocol.ExpiryMark {
 	return nil
 }
 
+func (x *VolumeChange) GetIsIndex() bool {
+	if x != nil {
+		return x.IsIndex
+	}
+	return false
+}
+
+func (x *VolumeChange) GetStripe() *StripeChange {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
 // ConfigureCluster changes the settings that are present.
 type ConfigureCluster struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1618,8 +1741,10 @@ type ConfigureCluster struct {
 	DeclaresLoss bool `protobuf:"varint,4,opt,name=declares_loss,json=declaresLoss,proto3" json:"declares_loss,omitempty"`
 	// From cluster version 3 on: sets is_unused of the unknown range that starts at this id.
 	FirstUnusedVolume uint32 `protobuf:"varint,5,opt,name=first_unused_volume,json=firstUnusedVolume,proto3" json:"first_unused_volume,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 4 on.
+	EncodingPaused *bool `protobuf:"varint,70,opt,name=encoding_paused,json=encodingPaused,proto3,oneof" json:"encoding_paused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfigureCluster) Reset() {
@@ -1685,6 +1810,13 @@ func (x *ConfigureCluster) GetFirstUnusedVolume() uint32 {
 		return x.FirstUnusedVolume
 	}
 	return 0
+}
+
+func (x *ConfigureCluster) GetEncodingPaused() bool {
+	if x != nil && x.EncodingPaused != nil {
+		return *x.EncodingPaused
+	}
+	return false
 }
 
 // RaiseVersion ends a rolling upgrade. Its result is nil or an error.
@@ -2154,11 +2286,329 @@ func (x *DeclareLoss) GetCheckedIndex() uint64 {
 	return 0
 }
 
+type StripeChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeUnix int64                  `protobuf:"varint,2,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	// The remaining fields are for BEGIN_STRIPE. members has one element for each shard, and must be those of group; 0 creates a group.
+	Group           uint32       `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Members         []*Placement `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	DataCount       uint32       `protobuf:"varint,5,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ShardBytes      uint64       `protobuf:"varint,6,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	EncoderReplica  uint32       `protobuf:"varint,7,opt,name=encoder_replica,json=encoderReplica,proto3" json:"encoder_replica,omitempty"`
+	VerifierReplica uint32       `protobuf:"varint,8,opt,name=verifier_replica,json=verifierReplica,proto3" json:"verifier_replica,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StripeChange) Reset() {
+	*x = StripeChange{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeChange) ProtoMessage() {}
+
+func (x *StripeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeChange.ProtoReflect.Descriptor instead.
+func (*StripeChange) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *StripeChange) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *StripeChange) GetTimeUnix() int64 {
+	if x != nil {
+		return x.TimeUnix
+	}
+	return 0
+}
+
+func (x *StripeChange) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StripeChange) GetMembers() []*Placement {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *StripeChange) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *StripeChange) GetShardBytes() uint64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return 0
+}
+
+func (x *StripeChange) GetEncoderReplica() uint32 {
+	if x != nil {
+		return x.EncoderReplica
+	}
+	return 0
+}
+
+func (x *StripeChange) GetVerifierReplica() uint32 {
+	if x != nil {
+		return x.VerifierReplica
+	}
+	return 0
+}
+
+// FinishStripe activates or aborts a pending stripe, from cluster version 4 on. It may be repeated. Its result is nil or an error.
+type FinishStripe struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Id        []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	IsAborted bool                   `protobuf:"varint,3,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
+	// As in protocol.Stripe.
+	DescriptorDigest []byte `protobuf:"bytes,4,opt,name=descriptor_digest,json=descriptorDigest,proto3" json:"descriptor_digest,omitempty"`
+	ShardBytes       uint64 `protobuf:"varint,5,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	TimeUnix         int64  `protobuf:"varint,6,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FinishStripe) Reset() {
+	*x = FinishStripe{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishStripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishStripe) ProtoMessage() {}
+
+func (x *FinishStripe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishStripe.ProtoReflect.Descriptor instead.
+func (*FinishStripe) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FinishStripe) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *FinishStripe) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FinishStripe) GetIsAborted() bool {
+	if x != nil {
+		return x.IsAborted
+	}
+	return false
+}
+
+func (x *FinishStripe) GetDescriptorDigest() []byte {
+	if x != nil {
+		return x.DescriptorDigest
+	}
+	return nil
+}
+
+func (x *FinishStripe) GetShardBytes() uint64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return 0
+}
+
+func (x *FinishStripe) GetTimeUnix() int64 {
+	if x != nil {
+		return x.TimeUnix
+	}
+	return 0
+}
+
+// ChangeGroups applies its changes one by one, from cluster version 4 on. Its result is a []error with one element per change.
+type ChangeGroups struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*GroupChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// As in ChangeVolumes, for every ADD_LEARNER.
+	ExpectedStartedMoveCount uint64 `protobuf:"varint,2,opt,name=expected_started_move_count,json=expectedStartedMoveCount,proto3" json:"expected_started_move_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *ChangeGroups) Reset() {
+	*x = ChangeGroups{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeGroups) ProtoMessage() {}
+
+func (x *ChangeGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeGroups.ProtoReflect.Descriptor instead.
+func (*ChangeGroups) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ChangeGroups) GetChanges() []*GroupChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangeGroups) GetExpectedStartedMoveCount() uint64 {
+	if x != nil {
+		return x.ExpectedStartedMoveCount
+	}
+	return 0
+}
+
+// GroupChange is a step in the move of the member with the shard index. It is a compare-and-swap on the group's epoch, which it increments.
+type GroupChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Action        GroupChange_Action     `protobuf:"varint,1,opt,name=action,proto3,enum=smalti.metadata.GroupChange_Action" json:"action,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Target        *Placement             `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChange) Reset() {
+	*x = GroupChange{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChange) ProtoMessage() {}
+
+func (x *GroupChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
+func (*GroupChange) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GroupChange) GetAction() GroupChange_Action {
+	if x != nil {
+		return x.Action
+	}
+	return GroupChange_ACTION_UNSPECIFIED
+}
+
+func (x *GroupChange) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupChange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupChange) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GroupChange) GetTarget() *Placement {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\x88\v\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\x94\f\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -2181,6 +2631,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12P\n" +
 	"\x11settle_membership\x18> \x01(\v2!.smalti.metadata.SettleMembershipH\x00R\x10settleMembership\x12Y\n" +
 	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollection\x12D\n" +
+	"\rfinish_stripe\x18F \x01(\v2\x1d.smalti.metadata.FinishStripeH\x00R\ffinishStripe\x12D\n" +
+	"\rchange_groups\x18G \x01(\v2\x1d.smalti.metadata.ChangeGroupsH\x00R\fchangeGroups\x12D\n" +
 	"\rrecord_backup\x18Z \x01(\v2\x1d.smalti.metadata.RecordBackupH\x00R\frecordBackup\x12G\n" +
 	"\x0echange_restore\x18[ \x01(\v2\x1e.smalti.metadata.ChangeRestoreH\x00R\rchangeRestoreB\x06\n" +
 	"\x04kind\"K\n" +
@@ -2252,7 +2704,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\x8c\x05\n" +
+	"\x1c_expected_started_move_count\"\xbf\x06\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -2265,7 +2717,9 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\x12#\n" +
 	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\x12\x1e\n" +
 	"\vis_map_lost\x18< \x01(\bR\tisMapLost\x123\n" +
-	"\x06expiry\x182 \x01(\v2\x1b.smalti.protocol.ExpiryMarkR\x06expiry\"\xd2\x01\n" +
+	"\x06expiry\x182 \x01(\v2\x1b.smalti.protocol.ExpiryMarkR\x06expiry\x12\x19\n" +
+	"\bis_index\x18F \x01(\bR\aisIndex\x125\n" +
+	"\x06stripe\x18G \x01(\v2\x1d.smalti.metadata.StripeChangeR\x06stripe\"\xb3\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +
@@ -2279,16 +2733,23 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\vACCEPT_LOSS\x10\t\x12\x0f\n" +
 	"\vCLEAR_VOTER\x10\n" +
 	"\x12\x10\n" +
-	"\fLIMIT_EXPIRY\x102\"\xa2\x02\n" +
+	"\fLIMIT_EXPIRY\x102\x12\x11\n" +
+	"\rSTART_COOLING\x10F\x12\x14\n" +
+	"\x10REQUEST_ENCODING\x10G\x12\x10\n" +
+	"\fBEGIN_STRIPE\x10H\x12\x11\n" +
+	"\rRETIRE_STRIPE\x10I\x12\x11\n" +
+	"\rREMOVE_STRIPE\x10J\"\xe4\x02\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +
 	"\vrebalancing\x18\x03 \x01(\bH\x02R\vrebalancing\x88\x01\x01\x12#\n" +
 	"\rdeclares_loss\x18\x04 \x01(\bR\fdeclaresLoss\x12.\n" +
-	"\x13first_unused_volume\x18\x05 \x01(\rR\x11firstUnusedVolumeB\x14\n" +
+	"\x13first_unused_volume\x18\x05 \x01(\rR\x11firstUnusedVolume\x12,\n" +
+	"\x0fencoding_paused\x18F \x01(\bH\x03R\x0eencodingPaused\x88\x01\x01B\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
-	"\f_rebalancing\"\xba\x01\n" +
+	"\f_rebalancingB\x12\n" +
+	"\x10_encoding_paused\"\xba\x01\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\x12/\n" +
@@ -2322,7 +2783,41 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\t\n" +
 	"\x05FENCE\x10\x02\x12\f\n" +
-	"\bCOMPLETE\x10\x03B6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
+	"\bCOMPLETE\x10\x03\"\x9b\x02\n" +
+	"\fStripeChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
+	"\ttime_unix\x18\x02 \x01(\x03R\btimeUnix\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05group\x124\n" +
+	"\amembers\x18\x04 \x03(\v2\x1a.smalti.metadata.PlacementR\amembers\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x05 \x01(\rR\tdataCount\x12\x1f\n" +
+	"\vshard_bytes\x18\x06 \x01(\x04R\n" +
+	"shardBytes\x12'\n" +
+	"\x0fencoder_replica\x18\a \x01(\rR\x0eencoderReplica\x12)\n" +
+	"\x10verifier_replica\x18\b \x01(\rR\x0fverifierReplica\"\xc0\x01\n" +
+	"\fFinishStripe\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1d\n" +
+	"\n" +
+	"is_aborted\x18\x03 \x01(\bR\tisAborted\x12+\n" +
+	"\x11descriptor_digest\x18\x04 \x01(\fR\x10descriptorDigest\x12\x1f\n" +
+	"\vshard_bytes\x18\x05 \x01(\x04R\n" +
+	"shardBytes\x12\x1b\n" +
+	"\ttime_unix\x18\x06 \x01(\x03R\btimeUnix\"\x85\x01\n" +
+	"\fChangeGroups\x126\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.smalti.metadata.GroupChangeR\achanges\x12=\n" +
+	"\x1bexpected_started_move_count\x18\x02 \x01(\x04R\x18expectedStartedMoveCount\"\x9c\x02\n" +
+	"\vGroupChange\x12;\n" +
+	"\x06action\x18\x01 \x01(\x0e2#.smalti.metadata.GroupChange.ActionR\x06action\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x122\n" +
+	"\x06target\x18\x05 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\"Z\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vADD_LEARNER\x10\x01\x12\x13\n" +
+	"\x0fPROMOTE_LEARNER\x10\x02\x12\x12\n" +
+	"\x0eREMOVE_LEARNER\x10\x03B6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
 
 var (
 	file_internal_meta_metadata_command_proto_rawDescOnce sync.Once
@@ -2336,96 +2831,108 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metadata_command_proto_rawDescData
 }
 
-var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
 	(DeclareLoss_Step)(0),                       // 2: smalti.metadata.DeclareLoss.Step
-	(*Command)(nil),                             // 3: smalti.metadata.Command
-	(*SettleMembership)(nil),                    // 4: smalti.metadata.SettleMembership
-	(*ServerCursor)(nil),                        // 5: smalti.metadata.ServerCursor
-	(*CommitFiles)(nil),                         // 6: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),                         // 7: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                          // 8: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),                         // 9: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                          // 10: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),                      // 11: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),                     // 12: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),                       // 13: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                           // 14: smalti.metadata.NewVolume
-	(*Placement)(nil),                           // 15: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                      // 16: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                          // 17: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                       // 18: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                        // 19: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                    // 20: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                        // 21: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                    // 22: smalti.metadata.ConfigureImports
-	(*ConfigureCollection)(nil),                 // 23: smalti.metadata.ConfigureCollection
-	(*ChangeImport)(nil),                        // 24: smalti.metadata.ChangeImport
-	(*RecordBackup)(nil),                        // 25: smalti.metadata.RecordBackup
-	(*ChangeRestore)(nil),                       // 26: smalti.metadata.ChangeRestore
-	(*RecordRestart)(nil),                       // 27: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                         // 28: smalti.metadata.DeclareLoss
-	(*protocol.HeldKeys)(nil),                   // 29: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 30: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 31: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 32: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 33: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 34: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 35: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 36: smalti.protocol.ChangeImportRequest
-	(*protocol.BackupRecord)(nil),               // 37: smalti.protocol.BackupRecord
-	(*protocol.ChangeRestoreRequest)(nil),       // 38: smalti.protocol.ChangeRestoreRequest
+	(GroupChange_Action)(0),                     // 3: smalti.metadata.GroupChange.Action
+	(*Command)(nil),                             // 4: smalti.metadata.Command
+	(*SettleMembership)(nil),                    // 5: smalti.metadata.SettleMembership
+	(*ServerCursor)(nil),                        // 6: smalti.metadata.ServerCursor
+	(*CommitFiles)(nil),                         // 7: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                         // 8: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                          // 9: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                         // 10: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                          // 11: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                      // 12: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                     // 13: smalti.metadata.ConfigureServer
+	(*CreateVolumes)(nil),                       // 14: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                           // 15: smalti.metadata.NewVolume
+	(*Placement)(nil),                           // 16: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                      // 17: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                          // 18: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                       // 19: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                        // 20: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                    // 21: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                        // 22: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                    // 23: smalti.metadata.ConfigureImports
+	(*ConfigureCollection)(nil),                 // 24: smalti.metadata.ConfigureCollection
+	(*ChangeImport)(nil),                        // 25: smalti.metadata.ChangeImport
+	(*RecordBackup)(nil),                        // 26: smalti.metadata.RecordBackup
+	(*ChangeRestore)(nil),                       // 27: smalti.metadata.ChangeRestore
+	(*RecordRestart)(nil),                       // 28: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 29: smalti.metadata.DeclareLoss
+	(*StripeChange)(nil),                        // 30: smalti.metadata.StripeChange
+	(*FinishStripe)(nil),                        // 31: smalti.metadata.FinishStripe
+	(*ChangeGroups)(nil),                        // 32: smalti.metadata.ChangeGroups
+	(*GroupChange)(nil),                         // 33: smalti.metadata.GroupChange
+	(*protocol.HeldKeys)(nil),                   // 34: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 35: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 36: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 37: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 38: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 39: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 40: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 41: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 42: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 43: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
-	6,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
-	7,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
-	8,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
-	10, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
-	11, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
-	12, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
-	13, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
-	16, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
-	18, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
-	20, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	21, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	27, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	22, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	24, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	28, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
-	4,  // 15: smalti.metadata.Command.settle_membership:type_name -> smalti.metadata.SettleMembership
-	23, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
-	25, // 17: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
-	26, // 18: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
-	5,  // 19: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
-	29, // 20: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	9,  // 21: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	30, // 22: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	31, // 23: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 24: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	14, // 25: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	15, // 26: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	32, // 27: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	17, // 28: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	19, // 29: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 30: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	15, // 31: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	33, // 32: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	34, // 33: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	35, // 34: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	36, // 35: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	14, // 36: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	37, // 37: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
-	38, // 38: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
-	14, // 39: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
-	2,  // 40: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	7,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
+	8,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
+	9,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
+	11, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
+	12, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
+	13, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
+	14, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
+	17, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
+	19, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
+	21, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
+	22, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	28, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	23, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	25, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	29, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	5,  // 15: smalti.metadata.Command.settle_membership:type_name -> smalti.metadata.SettleMembership
+	24, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
+	31, // 17: smalti.metadata.Command.finish_stripe:type_name -> smalti.metadata.FinishStripe
+	32, // 18: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
+	26, // 19: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
+	27, // 20: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
+	6,  // 21: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
+	34, // 22: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	10, // 23: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	35, // 24: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	36, // 25: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 26: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	15, // 27: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	16, // 28: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	37, // 29: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	18, // 30: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	20, // 31: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 32: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	16, // 33: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	38, // 34: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	30, // 35: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
+	39, // 36: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	40, // 37: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	41, // 38: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	15, // 39: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	42, // 40: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	43, // 41: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	15, // 42: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 43: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	16, // 44: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
+	33, // 45: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
+	3,  // 46: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
+	16, // 47: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -2451,6 +2958,8 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_DeclareLoss)(nil),
 		(*Command_SettleMembership)(nil),
 		(*Command_ConfigureCollection)(nil),
+		(*Command_FinishStripe)(nil),
+		(*Command_ChangeGroups)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ChangeRestore)(nil),
 	}
@@ -2461,8 +2970,8 @@ func file_internal_meta_metadata_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   26,
+			NumEnums:      4,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

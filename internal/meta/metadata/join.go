@@ -71,7 +71,9 @@ type ReplicaReport struct {
 	Uploading, MayHaveUncommitted bool
 	CompactionFailed              bool
 	// RestartCount is the highest of any status.
-	RestartCount uint32
+	RestartCount               uint32
+	StripeNumber, ReadsPerHour uint32
+	StripeGarbageBytes         uint64
 }
 
 // ConfirmsAllFiles reports whether the current process of server has reported
@@ -177,6 +179,7 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
 				FinishedCompactionGrant: status.FinishedCompactionGrant, MayHaveUncommitted: status.MayHaveUncommitted,
 				FileCount: status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading, CompactionFailed: status.CompactionFailed,
+				StripeNumber: status.StripeNumber, StripeGarbageBytes: status.StripeGarbageBytes, ReadsPerHour: status.ReadsPerHour,
 			}
 		}
 		replica.report.RestartCount = restartCount
@@ -215,7 +218,7 @@ func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.Re
 		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
 		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving, CertificateExpiryUnix: heartbeat.CertificateExpiryUnix,
 		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked, Nonce: heartbeat.Nonce, MachineId: heartbeat.MachineId,
-		PeerReport: heartbeat.PeerReport,
+		PeerReport: heartbeat.PeerReport, ShardReport: heartbeat.ShardReport,
 	}
 }
 

@@ -78,6 +78,7 @@ type Volume struct {
 	Membership *protocol.Membership
 	// Import is set if the volume is a part of an imported one. It is immutable.
 	Import *protocol.ImportState
+	Encoding
 }
 
 // ReplicaPlacement is the ordered state of one copy of a volume.
@@ -94,6 +95,8 @@ type ReplicaPlacement struct {
 	ReservedBytes uint64
 	// IsWaived is as in protocol.VolumeMember.
 	IsWaived bool
+	// IsIndex is as in protocol.VolumeMember.
+	IsIndex bool
 }
 
 // FindReplica returns the current replica with the given id, or nil.
@@ -123,7 +126,7 @@ func (v *Volume) KeyFloor() (floor uint32) {
 }
 
 func (v *Volume) isBusy() bool {
-	return len(v.Replicas) > replicaset.VoterCount || v.CompactingReplica != 0
+	return len(v.Replicas) > replicaset.VoterCount || v.CompactingReplica != 0 || v.PendingStripe != nil
 }
 
 // cloneNextEpoch returns a copy that may be modified until it is published.
@@ -149,6 +152,8 @@ type Server struct {
 	Draining bool
 	// MaintenanceEndUnix, unless 0, is when the maintenance is due to end. Only a command ends it.
 	MaintenanceEndUnix int64
+	// GroupSlot is as in protocol.HeartbeatResponse.
+	GroupSlot uint64
 	// Removed servers have no replicas, and are hidden until they register again.
 	Removed bool
 	Disks   []Disk
@@ -176,12 +181,16 @@ type Disk struct {
 	DiskUsage
 }
 
-// DiskUsage sums up the replicas on a disk.
+// DiskUsage sums up the replicas and the shards on a disk.
 type DiskUsage struct {
 	ReservedBytes uint64
 	ReplicaCount  int
+	ShardCount    int
 	replicaDigest uint64
 }
+
+// IsEmpty reports whether the disk has neither a replica nor a shard.
+func (u DiskUsage) IsEmpty() bool { return u.ReplicaCount == 0 && u.ShardCount == 0 }
 
 // FindDisk returns the disk with the given id, or nil. The receiver may be nil.
 func (s *Server) FindDisk(id uint64) *Disk {
@@ -222,6 +231,11 @@ func (s *Server) CountReplicas() (replicaCount int) {
 	return replicaCount
 }
 
+// IsEmpty reports whether no disk has a replica or a shard.
+func (s *Server) IsEmpty() bool {
+	return !slices.ContainsFunc(s.Disks, func(disk Disk) bool { return !disk.IsEmpty() })
+}
+
 // ReplicaDigest returns the HeartbeatRequest.ReplicaDigest of an up-to-date server.
 func (s *Server) ReplicaDigest() (digest uint64) {
 	for _, disk := range s.Disks {
@@ -245,6 +259,8 @@ type Settings struct {
 	RepairPaused bool
 	// Rebalancing is set until the disks are evenly used.
 	Rebalancing bool
+	// EncodingPaused stops the start of encodings, and of moves that change the kind of a replica.
+	EncodingPaused bool
 }
 
 // KeyRange is Count granted keys from FirstKey on. Only the process that

@@ -14,7 +14,7 @@ func (s *State) Index() uint64 { return s.current.Load().index.Load() }
 // NextVolumeID returns the id that the next created volume gets.
 func (s *State) NextVolumeID() uint32 { return s.current.Load().nextVolume.Load() }
 
-// StartedMoveCount returns the number of replicas that were ever added to existing volumes.
+// StartedMoveCount returns the number of moves and encodings that were ever started.
 func (s *State) StartedMoveCount() uint64 { return s.current.Load().startedMoveCount.Load() }
 
 // Settings returns the cluster-wide switches.
@@ -40,7 +40,7 @@ func (s *State) WritableVolumes() []*Volume {
 	return slices.DeleteFunc(c.resolveVolumes(c.writable), func(volume *Volume) bool { return volume.State != Writable })
 }
 
-// BusyVolumes returns the volumes with a move or a compaction grant, in id order.
+// BusyVolumes returns the volumes with a move, a compaction grant or a pending stripe, in id order.
 func (s *State) BusyVolumes() []*Volume {
 	c := s.current.Load()
 	c.indexMutex.RLock()
@@ -139,6 +139,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived,
+		Stripe: s.encodeStripe(volume.Stripe), PendingStripe: s.encodeStripe(volume.PendingStripe), NextStripe: volume.NextStripe,
 		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
 	for index, replica := range volume.Replicas {
@@ -163,6 +164,6 @@ func EncodeDroppedVolume(id uint32) *protocol.Volume {
 func (s *State) encodeReplica(replica ReplicaPlacement) *protocol.VolumeMember {
 	return &protocol.VolumeMember{
 		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor, Replaces: replica.Replaces,
-		Location: s.Server(replica.Server).Location, IsWaived: replica.IsWaived,
+		Location: s.Server(replica.Server).Location, IsWaived: replica.IsWaived, IsIndex: replica.IsIndex,
 	}
 }

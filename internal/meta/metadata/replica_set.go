@@ -7,7 +7,7 @@ func (v *Volume) ReplicaSet() replicaset.Set[ReplicaPlacement] { return v.Replic
 
 // Membership implements replicaset.Replica.
 func (r ReplicaPlacement) Membership() replicaset.Member {
-	return replicaset.Member{ID: r.ID, Replaces: r.Replaces}
+	return replicaset.Member{ID: r.ID, Replaces: r.Replaces, IsIndex: r.IsIndex}
 }
 
 // IsVoter reports whether r is no target of a move.

@@ -22,11 +22,13 @@ type restorer struct {
 	*contents
 	state     *State
 	diskUsage map[uint64]DiskUsage
+	// stripeCounts is by group.
+	stripeCounts map[uint32]int
 }
 
 // NewRestorer implements replog.StateMachine.
 func (s *State) NewRestorer() replog.Restorer {
-	return &restorer{contents: newContents(), state: s, diskUsage: make(map[uint64]DiskUsage)}
+	return &restorer{contents: newContents(), state: s, diskUsage: make(map[uint64]DiskUsage), stripeCounts: make(map[uint32]int)}
 }
 
 // Put implements replog.Restorer.
@@ -42,6 +44,8 @@ func (r *restorer) Put(key uint64, value []byte) (err error) {
 		err = r.putFiles(id, value)
 	case tombstonesRecordKind:
 		err = r.putTombstones(id, value)
+	case groupRecordKind:
+		err = r.putGroup(id, value)
 	default:
 		err = fmt.Errorf("unknown record kind %d", key>>32)
 	}
@@ -55,6 +59,7 @@ func (r *restorer) Put(key uint64, value []byte) (err error) {
 func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) {
 	slices.Sort(r.writable)
 	slices.Sort(r.busy)
+	r.installGroups(index)
 	for server, ids := range r.serverVolumes {
 		slices.Sort(ids)
 		r.serverVolumes[server] = slices.Compact(ids)
@@ -102,6 +107,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.importSettings.Store(record.ImportSettings)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
+	r.groups.lastID = max(r.groups.lastID, record.LastGroup)
 	r.backup.Store(record.Backup)
 	r.collections.Store((*collection.Set)(nil).Merge(record.Collections...))
 	r.migration.Store(int32(record.Migration))
@@ -110,7 +116,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
 	r.unknownVolumes.Store(&record.UnknownVolumes)
 	r.settings.Store(&Settings{
-		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing,
+		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing, EncodingPaused: record.EncodingPaused,
 	})
 	return nil
 }
@@ -127,7 +133,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress, Zone: ordered.Zone},
 			Rack: ordered.Rack, Host: ordered.Host, ProcessID: string(ordered.ProcessId),
 			Registration: ordered.Registration, RevocationSlot: ordered.RevocationSlot, Draining: ordered.Draining, Removed: ordered.Removed,
-			MaintenanceEndUnix: ordered.MaintenanceEndUnix,
+			MaintenanceEndUnix: ordered.MaintenanceEndUnix, GroupSlot: ordered.GroupSlot,
 		}
 		for _, disk := range ordered.Disks {
 			server.Disks = append(server.Disks, Disk{
@@ -153,14 +159,17 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 		entry.ensureReplica(report.Replica).report = ReplicaReport{
 			Version: Version{report.Registration, report.Sequence}, SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
 			FinishedCompactionGrant: report.FinishedCompactionGrant, MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount,
-			CompactionFailed: report.CompactionFailed,
-			FileCount:        report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
+			CompactionFailed: report.CompactionFailed, StripeNumber: report.StripeNumber, StripeGarbageBytes: report.StripeGarbageBytes, ReadsPerHour: report.ReadsPerHour,
+			FileCount: report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
 		}
 	}
 	if record.Ordered == nil {
 		return nil
 	}
 	volume, err := decodeOrderedVolume(id, record.Ordered)
+	if err == nil {
+		volume.Encoding, err = r.decodeEncoding(id, record.Ordered)
+	}
 	if err == nil {
 		entry.ordered.Store(volume)
 		r.indexVolume(volume)
@@ -250,7 +259,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = ReplicaPlacement{
 			ID: replica.Id, Server: replica.Server, Disk: replica.Disk,
-			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived,
+			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived, IsIndex: replica.IsIndex,
 		}
 	}
 	return volume, nil

@@ -22,6 +22,7 @@ const (
 	volumeRecordKind
 	filesRecordKind
 	tombstonesRecordKind
+	groupRecordKind
 )
 
 // recordParts is a set of the records of a volume.
@@ -43,6 +44,7 @@ type changes struct {
 	cluster *ClusterRecord
 	servers []capturedServer
 	volumes []capturedVolume
+	groups  map[uint32]*Group
 }
 
 type capturedServer struct {
@@ -61,13 +63,13 @@ type capturedVolume struct {
 // number of changed servers.
 func (s *State) CaptureChanges() replog.Changes {
 	c := s.current.Load()
-	captured := &changes{cluster: c.encodeCluster(), volumes: c.dirtyVolumes}
+	captured := &changes{cluster: c.encodeCluster(), volumes: c.dirtyVolumes, groups: c.groups.dirty}
 	for _, entry := range c.dirtyServers {
 		entry.dirty = false
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
 	c.captureNumber++
-	c.dirtyServers, c.dirtyVolumes = nil, nil
+	c.dirtyServers, c.dirtyVolumes, c.groups.dirty = nil, nil, make(map[uint32]*Group)
 	return captured
 }
 
@@ -76,7 +78,7 @@ func (s *State) CaptureChanges() replog.Changes {
 // applied during the call.
 func (s *State) WriteAll(writer replog.RecordWriter) error {
 	c := s.current.Load()
-	captured := &changes{cluster: c.encodeCluster()}
+	captured := &changes{cluster: c.encodeCluster(), groups: c.groups.listAll()}
 	for _, entry := range c.servers.all() {
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
@@ -109,7 +111,7 @@ func (c *changes) WriteTo(writer replog.RecordWriter) error {
 			return err
 		}
 	}
-	return nil
+	return writeGroups(writer, c.groups)
 }
 
 func (c *contents) encodeCluster() *ClusterRecord {
@@ -120,7 +122,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(), Migration: MigrationRecord(c.migration.Load()),
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
-		Collections: c.collections.Load().List(), Backup: c.backup.Load(),
+		Collections: c.collections.Load().List(), LastGroup: c.groups.lastID, EncodingPaused: settings.EncodingPaused, Backup: c.backup.Load(),
 	}
 }
 
@@ -131,8 +133,8 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	record := &OrderedServerRecord{
 		Address: server.Location.Address, PublicAddress: server.Location.PublicAddress, Rack: server.Rack, Host: server.Host,
 		ProcessId: []byte(server.ProcessID), Registration: server.Registration, Draining: server.Draining, Removed: server.Removed,
-		MaintenanceEndUnix: server.MaintenanceEndUnix,
-		RevocationSlot:     server.RevocationSlot, Zone: server.Location.Zone,
+		MaintenanceEndUnix: server.MaintenanceEndUnix, GroupSlot: server.GroupSlot,
+		RevocationSlot: server.RevocationSlot, Zone: server.Location.Zone,
 	}
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks, &DiskRecord{

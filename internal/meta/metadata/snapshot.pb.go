@@ -213,9 +213,12 @@ type ClusterRecord struct {
 	// From cluster version 4 on.
 	Collections []*protocol.Collection `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
 	// From cluster version 4 on.
-	Backup        *protocol.BackupRecord `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backup *protocol.BackupRecord `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
+	// These two are set from cluster version 4 on.
+	LastGroup      uint32 `protobuf:"varint,70,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	EncodingPaused bool   `protobuf:"varint,71,opt,name=encoding_paused,json=encodingPaused,proto3" json:"encoding_paused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -358,6 +361,20 @@ func (x *ClusterRecord) GetBackup() *protocol.BackupRecord {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetLastGroup() uint32 {
+	if x != nil {
+		return x.LastGroup
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetEncodingPaused() bool {
+	if x != nil {
+		return x.EncodingPaused
+	}
+	return false
 }
 
 // AbsentPartsRecord is from a rebuild by release 0.3.0.
@@ -765,6 +782,7 @@ type OrderedServerRecord struct {
 	// From cluster version 4 on.
 	Zone               string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
 	MaintenanceEndUnix int64  `protobuf:"varint,12,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
+	GroupSlot          uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -879,6 +897,13 @@ func (x *OrderedServerRecord) GetZone() string {
 func (x *OrderedServerRecord) GetMaintenanceEndUnix() int64 {
 	if x != nil {
 		return x.MaintenanceEndUnix
+	}
+	return 0
+}
+
+func (x *OrderedServerRecord) GetGroupSlot() uint64 {
+	if x != nil {
+		return x.GroupSlot
 	}
 	return 0
 }
@@ -1197,9 +1222,17 @@ type OrderedVolumeRecord struct {
 	Class       *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	ExpiryMarks []*protocol.ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	// From cluster version 4 on.
-	Membership    *protocol.Membership `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Membership *protocol.Membership `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
+	// So are these seven.
+	Stripe              *StripeRecord `protobuf:"bytes,70,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	PendingStripe       *StripeRecord `protobuf:"bytes,71,opt,name=pending_stripe,json=pendingStripe,proto3" json:"pending_stripe,omitempty"`
+	NextStripe          uint32        `protobuf:"varint,72,opt,name=next_stripe,json=nextStripe,proto3" json:"next_stripe,omitempty"`
+	CoolingStartUnix    int64         `protobuf:"varint,73,opt,name=cooling_start_unix,json=coolingStartUnix,proto3" json:"cooling_start_unix,omitempty"`
+	IsEncodingRequested bool          `protobuf:"varint,74,opt,name=is_encoding_requested,json=isEncodingRequested,proto3" json:"is_encoding_requested,omitempty"`
+	AttemptCount        uint32        `protobuf:"varint,75,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	AttemptTimeUnix     int64         `protobuf:"varint,76,opt,name=attempt_time_unix,json=attemptTimeUnix,proto3" json:"attempt_time_unix,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OrderedVolumeRecord) Reset() {
@@ -1379,6 +1412,55 @@ func (x *OrderedVolumeRecord) GetMembership() *protocol.Membership {
 	return nil
 }
 
+func (x *OrderedVolumeRecord) GetStripe() *StripeRecord {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetPendingStripe() *StripeRecord {
+	if x != nil {
+		return x.PendingStripe
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetNextStripe() uint32 {
+	if x != nil {
+		return x.NextStripe
+	}
+	return 0
+}
+
+func (x *OrderedVolumeRecord) GetCoolingStartUnix() int64 {
+	if x != nil {
+		return x.CoolingStartUnix
+	}
+	return 0
+}
+
+func (x *OrderedVolumeRecord) GetIsEncodingRequested() bool {
+	if x != nil {
+		return x.IsEncodingRequested
+	}
+	return false
+}
+
+func (x *OrderedVolumeRecord) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
+}
+
+func (x *OrderedVolumeRecord) GetAttemptTimeUnix() int64 {
+	if x != nil {
+		return x.AttemptTimeUnix
+	}
+	return 0
+}
+
 // RetainedKeysRecord has the sorted keys of which a removed initial voter keeps uncommitted copies.
 type RetainedKeysRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1442,6 +1524,7 @@ type ReplicaRecord struct {
 	ReservedBytes uint64                 `protobuf:"varint,6,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// From cluster version 4 on.
 	IsWaived      bool `protobuf:"varint,7,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	IsIndex       bool `protobuf:"varint,8,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1608,13 @@ func (x *ReplicaRecord) GetIsWaived() bool {
 	return false
 }
 
+func (x *ReplicaRecord) GetIsIndex() bool {
+	if x != nil {
+		return x.IsIndex
+	}
+	return false
+}
+
 type HeldRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -1599,8 +1689,12 @@ type ReportRecord struct {
 	RestartCount            uint32                 `protobuf:"varint,11,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	MayHaveUncommitted      bool                   `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
 	CompactionFailed        bool                   `protobuf:"varint,14,opt,name=compaction_failed,json=compactionFailed,proto3" json:"compaction_failed,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From cluster version 4 on.
+	StripeNumber       uint32 `protobuf:"varint,70,opt,name=stripe_number,json=stripeNumber,proto3" json:"stripe_number,omitempty"`
+	StripeGarbageBytes uint64 `protobuf:"varint,71,opt,name=stripe_garbage_bytes,json=stripeGarbageBytes,proto3" json:"stripe_garbage_bytes,omitempty"`
+	ReadsPerHour       uint32 `protobuf:"varint,72,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportRecord) Reset() {
@@ -1717,11 +1811,287 @@ func (x *ReportRecord) GetCompactionFailed() bool {
 	return false
 }
 
+func (x *ReportRecord) GetStripeNumber() uint32 {
+	if x != nil {
+		return x.StripeNumber
+	}
+	return 0
+}
+
+func (x *ReportRecord) GetStripeGarbageBytes() uint64 {
+	if x != nil {
+		return x.StripeGarbageBytes
+	}
+	return 0
+}
+
+func (x *ReportRecord) GetReadsPerHour() uint32 {
+	if x != nil {
+		return x.ReadsPerHour
+	}
+	return 0
+}
+
+// StripeRecord has the fields of protocol.Stripe that its GroupRecord lacks.
+type StripeRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number           uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Group            uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	DescriptorDigest []byte                 `protobuf:"bytes,4,opt,name=descriptor_digest,json=descriptorDigest,proto3" json:"descriptor_digest,omitempty"`
+	ShardBytes       uint64                 `protobuf:"varint,5,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	EncoderReplica   uint32                 `protobuf:"varint,6,opt,name=encoder_replica,json=encoderReplica,proto3" json:"encoder_replica,omitempty"`
+	VerifierReplica  uint32                 `protobuf:"varint,7,opt,name=verifier_replica,json=verifierReplica,proto3" json:"verifier_replica,omitempty"`
+	Slot             uint64                 `protobuf:"varint,8,opt,name=slot,proto3" json:"slot,omitempty"`
+	IsRetiring       bool                   `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	TimeUnix         int64                  `protobuf:"varint,10,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StripeRecord) Reset() {
+	*x = StripeRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeRecord) ProtoMessage() {}
+
+func (x *StripeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeRecord.ProtoReflect.Descriptor instead.
+func (*StripeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StripeRecord) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *StripeRecord) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetDescriptorDigest() []byte {
+	if x != nil {
+		return x.DescriptorDigest
+	}
+	return nil
+}
+
+func (x *StripeRecord) GetShardBytes() uint64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetEncoderReplica() uint32 {
+	if x != nil {
+		return x.EncoderReplica
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetVerifierReplica() uint32 {
+	if x != nil {
+		return x.VerifierReplica
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *StripeRecord) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
+	}
+	return false
+}
+
+func (x *StripeRecord) GetTimeUnix() int64 {
+	if x != nil {
+		return x.TimeUnix
+	}
+	return 0
+}
+
+// GroupRecord exists from cluster version 4 on, while a volume has a stripe in the group.
+type GroupRecord struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	DataCount   uint32                 `protobuf:"varint,2,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ParityCount uint32                 `protobuf:"varint,3,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	// One for each shard index, and then the learners.
+	Members       []*ShardMemberRecord `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRecord) Reset() {
+	*x = GroupRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecord) ProtoMessage() {}
+
+func (x *GroupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
+func (*GroupRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GroupRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetMembers() []*ShardMemberRecord {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type ShardMemberRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Server        uint32                 `protobuf:"varint,2,opt,name=server,proto3" json:"server,omitempty"`
+	Disk          uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	Slot          uint64                 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMemberRecord) Reset() {
+	*x = ShardMemberRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMemberRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMemberRecord) ProtoMessage() {}
+
+func (x *ShardMemberRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMemberRecord.ProtoReflect.Descriptor instead.
+func (*ShardMemberRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ShardMemberRecord) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardMemberRecord) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *ShardMemberRecord) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *ShardMemberRecord) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\"\xe1\x06\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\"\xa9\a\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1740,7 +2110,10 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\tmigration\x18( \x01(\x0e2 .smalti.metadata.MigrationRecordR\tmigration\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\x12=\n" +
 	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollections\x125\n" +
-	"\x06backup\x18Z \x01(\v2\x1d.smalti.protocol.BackupRecordR\x06backupJ\x04\b\x10\x10\x11\"O\n" +
+	"\x06backup\x18Z \x01(\v2\x1d.smalti.protocol.BackupRecordR\x06backup\x12\x1d\n" +
+	"\n" +
+	"last_group\x18F \x01(\rR\tlastGroup\x12'\n" +
+	"\x0fencoding_paused\x18G \x01(\bR\x0eencodingPausedJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
@@ -1780,7 +2153,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
-	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\x99\x03\n" +
+	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xb8\x03\n" +
 	"\x13OrderedServerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -1795,7 +2168,9 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0frevocation_slot\x18\n" +
 	" \x01(\x04R\x0erevocationSlot\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\x120\n" +
-	"\x14maintenance_end_unix\x18\f \x01(\x03R\x12maintenanceEndUnix\"\xfe\x02\n" +
+	"\x14maintenance_end_unix\x18\f \x01(\x03R\x12maintenanceEndUnix\x12\x1d\n" +
+	"\n" +
+	"group_slot\x18F \x01(\x04R\tgroupSlot\"\xfe\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1820,7 +2195,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xa5\a\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf6\t\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1845,10 +2220,18 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\fexpiry_marks\x183 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\x12;\n" +
 	"\n" +
 	"membership\x18Z \x01(\v2\x1b.smalti.protocol.MembershipR\n" +
-	"membership\"B\n" +
+	"membership\x125\n" +
+	"\x06stripe\x18F \x01(\v2\x1d.smalti.metadata.StripeRecordR\x06stripe\x12D\n" +
+	"\x0epending_stripe\x18G \x01(\v2\x1d.smalti.metadata.StripeRecordR\rpendingStripe\x12\x1f\n" +
+	"\vnext_stripe\x18H \x01(\rR\n" +
+	"nextStripe\x12,\n" +
+	"\x12cooling_start_unix\x18I \x01(\x03R\x10coolingStartUnix\x122\n" +
+	"\x15is_encoding_requested\x18J \x01(\bR\x13isEncodingRequested\x12#\n" +
+	"\rattempt_count\x18K \x01(\rR\fattemptCount\x12*\n" +
+	"\x11attempt_time_unix\x18L \x01(\x03R\x0fattemptTimeUnix\"B\n" +
 	"\x12RetainedKeysRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xc8\x01\n" +
+	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xe3\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -1856,12 +2239,13 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\tkey_floor\x18\x04 \x01(\rR\bkeyFloor\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\rR\breplaces\x12%\n" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12\x1b\n" +
-	"\tis_waived\x18\a \x01(\bR\bisWaived\"V\n" +
+	"\tis_waived\x18\a \x01(\bR\bisWaived\x12\x19\n" +
+	"\bis_index\x18\b \x01(\bR\aisIndex\"V\n" +
 	"\n" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xce\x03\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xcb\x04\n" +
 	"\fReportRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -1876,7 +2260,35 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rrestart_count\x18\v \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
-	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed*j\n" +
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\x12#\n" +
+	"\rstripe_number\x18F \x01(\rR\fstripeNumber\x120\n" +
+	"\x14stripe_garbage_bytes\x18G \x01(\x04R\x12stripeGarbageBytes\x12$\n" +
+	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xc0\x02\n" +
+	"\fStripeRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05group\x12+\n" +
+	"\x11descriptor_digest\x18\x04 \x01(\fR\x10descriptorDigest\x12\x1f\n" +
+	"\vshard_bytes\x18\x05 \x01(\x04R\n" +
+	"shardBytes\x12'\n" +
+	"\x0fencoder_replica\x18\x06 \x01(\rR\x0eencoderReplica\x12)\n" +
+	"\x10verifier_replica\x18\a \x01(\rR\x0fverifierReplica\x12\x12\n" +
+	"\x04slot\x18\b \x01(\x04R\x04slot\x12\x1f\n" +
+	"\vis_retiring\x18\t \x01(\bR\n" +
+	"isRetiring\x12\x1b\n" +
+	"\ttime_unix\x18\n" +
+	" \x01(\x03R\btimeUnix\"\xa3\x01\n" +
+	"\vGroupRecord\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x02 \x01(\rR\tdataCount\x12!\n" +
+	"\fparity_count\x18\x03 \x01(\rR\vparityCount\x12<\n" +
+	"\amembers\x18\x04 \x03(\v2\".smalti.metadata.ShardMemberRecordR\amembers\"i\n" +
+	"\x11ShardMemberRecord\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
+	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot*j\n" +
 	"\x0fMigrationRecord\x12\x19\n" +
 	"\x15MIGRATION_RECORD_NONE\x10\x00\x12\x1c\n" +
 	"\x18MIGRATION_RECORD_STARTED\x10\x01\x12\x1e\n" +
@@ -1900,7 +2312,7 @@ func file_internal_meta_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(MigrationRecord)(0),              // 0: smalti.metadata.MigrationRecord
 	(DiskAdmission)(0),                // 1: smalti.metadata.DiskAdmission
@@ -1922,50 +2334,56 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),             // 17: smalti.metadata.ReplicaRecord
 	(*HeldRecord)(nil),                // 18: smalti.metadata.HeldRecord
 	(*ReportRecord)(nil),              // 19: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 20: smalti.protocol.ImportSettings
-	(*protocol.Collection)(nil),       // 21: smalti.protocol.Collection
-	(*protocol.BackupRecord)(nil),     // 22: smalti.protocol.BackupRecord
-	(*protocol.ListedServer)(nil),     // 23: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 24: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 25: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 26: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 27: smalti.protocol.ImportState
-	(*protocol.VolumeClass)(nil),      // 28: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),       // 29: smalti.protocol.ExpiryMark
-	(*protocol.Membership)(nil),       // 30: smalti.protocol.Membership
+	(*StripeRecord)(nil),              // 20: smalti.metadata.StripeRecord
+	(*GroupRecord)(nil),               // 21: smalti.metadata.GroupRecord
+	(*ShardMemberRecord)(nil),         // 22: smalti.metadata.ShardMemberRecord
+	(*protocol.ImportSettings)(nil),   // 23: smalti.protocol.ImportSettings
+	(*protocol.Collection)(nil),       // 24: smalti.protocol.Collection
+	(*protocol.BackupRecord)(nil),     // 25: smalti.protocol.BackupRecord
+	(*protocol.ListedServer)(nil),     // 26: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 27: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 28: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 29: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 30: smalti.protocol.ImportState
+	(*protocol.VolumeClass)(nil),      // 31: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),       // 32: smalti.protocol.ExpiryMark
+	(*protocol.Membership)(nil),       // 33: smalti.protocol.Membership
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	20, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	23, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
 	7,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
 	6,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
 	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	21, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
-	22, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
-	23, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	24, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
+	25, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
+	26, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
 	2,  // 10: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
 	10, // 11: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	24, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	27, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
 	11, // 13: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
 	1,  // 14: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
 	15, // 15: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
 	19, // 16: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
 	18, // 17: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	25, // 18: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	26, // 19: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	28, // 18: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	29, // 19: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
 	17, // 20: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	27, // 21: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	30, // 21: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
 	16, // 22: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
-	28, // 23: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
-	29, // 24: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	30, // 25: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 23: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
+	32, // 24: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	33, // 25: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
+	20, // 26: smalti.metadata.OrderedVolumeRecord.stripe:type_name -> smalti.metadata.StripeRecord
+	20, // 27: smalti.metadata.OrderedVolumeRecord.pending_stripe:type_name -> smalti.metadata.StripeRecord
+	22, // 28: smalti.metadata.GroupRecord.members:type_name -> smalti.metadata.ShardMemberRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -1979,7 +2397,7 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_snapshot_proto_rawDesc), len(file_internal_meta_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

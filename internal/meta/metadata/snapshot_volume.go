@@ -18,6 +18,7 @@ type volumeEncoder struct {
 	ordered    OrderedVolumeRecord
 	files      FilesRecord
 	tombstones TombstonesRecord
+	stripes    [2]StripeRecord
 }
 
 type snapshotRecord interface {
@@ -89,6 +90,7 @@ func (e *volumeEncoder) encodeVolume(entry *volumeEntry, volume *Volume) *Volume
 				SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes, FileCount: report.FileCount,
 				MissingCount: report.MissingCount, Uploading: report.Uploading, FinishedCompactionGrant: report.FinishedCompactionGrant,
 				MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount, CompactionFailed: report.CompactionFailed,
+				StripeNumber: report.StripeNumber, StripeGarbageBytes: report.StripeGarbageBytes, ReadsPerHour: report.ReadsPerHour,
 			}
 		}
 	}
@@ -105,6 +107,9 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant, Import: volume.Import,
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
+		Stripe: encodeStripeRecord(&e.stripes[0], volume.Stripe), PendingStripe: encodeStripeRecord(&e.stripes[1], volume.PendingStripe),
+		NextStripe: volume.NextStripe, CoolingStartUnix: volume.CoolingStartUnix, IsEncodingRequested: volume.IsEncodingRequested,
+		AttemptCount: volume.AttemptCount, AttemptTimeUnix: volume.AttemptTimeUnix,
 		IsWaived: volume.IsWaived, ClearedVoters: volume.ClearedVoters,
 		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
@@ -116,7 +121,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 	for _, replica := range volume.Replicas {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{
 			Id: replica.ID, Server: replica.Server, Disk: replica.Disk,
-			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived,
+			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived, IsIndex: replica.IsIndex,
 		}
 	}
 	return &e.ordered

@@ -75,6 +75,7 @@ type contents struct {
 	busy            idSet
 	unsettled       unsettledIndex
 	serverVolumes   map[uint32]idSet
+	groups          groupIndex
 
 	// Only the goroutine that applies commands uses the remaining fields.
 	nextServer  uint32
@@ -104,6 +105,7 @@ func New(window uint64) *State {
 func newContents() *contents {
 	c := &contents{nextServer: 1, captureNumber: 1, serverIndex: newServerIndex(), serverVolumes: make(map[uint32]idSet)}
 	c.writableByClass = make(map[collection.Class]idSet)
+	c.groups = newGroupIndex()
 	c.nextVolume.Store(1)
 	c.settings.Store(new(Settings))
 	return c
@@ -165,6 +167,10 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.recordBackup(kind.RecordBackup.GetRecord())
 	case *Command_ChangeRestore:
 		return apply.changeRestore(kind.ChangeRestore)
+	case *Command_FinishStripe:
+		return apply.finishStripe(kind.FinishStripe)
+	case *Command_ChangeGroups:
+		return apply.changeGroups(kind.ChangeGroups)
 	case *Command_DeclareLoss:
 		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_SettleMembership:

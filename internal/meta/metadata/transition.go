@@ -54,6 +54,7 @@ func (v *Volume) getReplicas() []ReplicaPlacement {
 
 func (t transition) updateDiskUsage(previous, current *Volume) {
 	// Additions come first, so that a missing disk is forgotten only when it is empty.
+	t.accountShards(current, previous, 1)
 	for _, replica := range current.getReplicas() {
 		if !slices.Contains(previous.getReplicas(), replica) {
 			t.accountReplica(current.ID, replica, 1)
@@ -64,6 +65,7 @@ func (t transition) updateDiskUsage(previous, current *Volume) {
 			t.accountReplica(previous.ID, replica, -1)
 		}
 	}
+	t.accountShards(previous, current, -1)
 }
 
 func (t transition) accountReplica(volume uint32, replica ReplicaPlacement, sign int) {
@@ -89,6 +91,7 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.unsettled.update(previous, false)
 	t.unsettled.update(current, true)
 	t.busy = t.busy.update(id, current != nil && current.isBusy())
+	t.groups.update(t.slot, id, previous, current)
 	for _, replica := range previous.getReplicas() {
 		if !slices.ContainsFunc(current.getReplicas(), func(other ReplicaPlacement) bool { return other.Server == replica.Server }) {
 			t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].update(id, false)
@@ -118,6 +121,9 @@ func (t transition) configureCluster(command *ConfigureCluster) {
 	}
 	if command.Rebalancing != nil {
 		settings.Rebalancing = *command.Rebalancing
+	}
+	if command.EncodingPaused != nil {
+		settings.EncodingPaused = *command.EncodingPaused
 	}
 	t.settings.Store(&settings)
 	if command.DeclaresLoss {

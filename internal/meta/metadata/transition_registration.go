@@ -76,8 +76,11 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	t.publishServer(server)
 	isAcquired := func(replica ReplicaPlacement) bool { return findDiskStatus(acquired, replica.Disk) != nil }
 	t.updateVolumes(server.ID, server.ID, isAcquired, server.isRelocatedFrom(previous))
+	isDiskAcquired := func(disk uint64) bool { return findDiskStatus(acquired, disk) != nil }
+	t.updateGroups(server.ID, server.ID, isDiskAcquired, server.isRelocatedFrom(previous))
 	for _, source := range sources {
 		t.updateVolumes(source, server.ID, isAcquired, false)
+		t.updateGroups(source, server.ID, isDiskAcquired, false)
 	}
 	if server.highestToken() == t.slot {
 		t.withdraw(Withdrawal_TOKENS, 0, 0)

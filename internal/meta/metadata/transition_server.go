@@ -24,7 +24,7 @@ func (t transition) replaceDisks(s *Server, working []*protocol.DiskStatus) {
 
 // displaceServer revokes a server whose address a new one has taken.
 func (t transition) displaceServer(s *Server) {
-	if !s.Draining || s.CountReplicas() > 0 || t.version.Get() < version.Cluster3 {
+	if !s.Draining || !s.IsEmpty() || t.version.Get() < version.Cluster3 {
 		t.replaceDisks(s, nil)
 		t.revokeServer(s)
 		return
@@ -41,7 +41,7 @@ func (t transition) displaceServer(s *Server) {
 func (t transition) forgetUnusedDisks(s *Server) {
 	var drainedDisks []Disk
 	for _, disk := range s.Disks {
-		if disk.Draining && disk.Missing && disk.ReplicaCount == 0 {
+		if disk.Draining && disk.Missing && disk.IsEmpty() {
 			drainedDisks = append(drainedDisks, disk)
 		}
 	}
@@ -54,7 +54,7 @@ func (t transition) forgetUnusedDisks(s *Server) {
 
 // forgetEmptyMissingDisks also removes a server that others have left without a disk.
 func (s *Server) forgetEmptyMissingDisks() {
-	s.Disks = slices.DeleteFunc(s.Disks, func(disk Disk) bool { return disk.Missing && disk.ReplicaCount == 0 })
+	s.Disks = slices.DeleteFunc(s.Disks, func(disk Disk) bool { return disk.Missing && disk.IsEmpty() })
 	if s.IsRevoked() && len(s.Disks) == 0 {
 		s.Removed, s.Draining = true, false
 	}
@@ -86,6 +86,9 @@ func (t transition) configureServer(command *ConfigureServer) error {
 	case ConfigureServer_REMOVE:
 		if volumeCount := len(t.serverVolumes[server.ID]); volumeCount > 0 {
 			return newInvalidError("server %d still has replicas of %d volumes; drain it first", server.ID, volumeCount)
+		}
+		if groupCount := len(t.groups.byServer[server.ID]); groupCount > 0 {
+			return newInvalidError("server %d still has shards of %d groups; drain it first", server.ID, groupCount)
 		}
 		server.Removed, server.Draining = true, false
 	default:

@@ -69,22 +69,37 @@ func (t transition) placeVolume(id uint32, request *NewVolume) (*Volume, error) 
 
 // appendReplica places replica at target, if its reservation fits there.
 func (t transition) appendReplica(volume *Volume, target *Placement, replica ReplicaPlacement) error {
-	server := t.getServer(target.GetServer())
-	if !server.HasDisk(target.GetDisk()) || server.Removed {
-		return newInvalidError("server %d has no working disk %016x", target.GetServer(), target.GetDisk())
+	if err := t.checkDisk(target); err != nil {
+		return err
 	}
+	server := t.getServer(target.Server)
 	for _, other := range volume.Replicas {
 		if other.Server == server.ID && server.HasDisk(other.Disk) {
 			return newInvalidError("server %d already has replica %d of volume %d", server.ID, other.ID, volume.ID)
 		}
 	}
-	disk := server.FindDisk(target.Disk)
-	if disk.ReservedBytes+replica.ReservedBytes+target.HeadroomBytes > disk.CapacityBytes+target.OvercommitBytes {
-		return fmt.Errorf("reserve %d bytes on disk %016x of server %d: %w", replica.ReservedBytes, disk.ID, server.ID, ErrNoSpace)
+	if err := t.checkSpace(target, replica.ReservedBytes); err != nil {
+		return err
 	}
 	replica.ID, replica.Server, replica.Disk = volume.NextReplica, server.ID, target.Disk
 	volume.Replicas = append(volume.Replicas, replica)
 	volume.NextReplica++
+	return nil
+}
+
+func (t transition) checkDisk(target *Placement) error {
+	if server := t.getServer(target.GetServer()); !server.HasDisk(target.GetDisk()) || server.Removed {
+		return newInvalidError("server %d has no working disk %016x", target.GetServer(), target.GetDisk())
+	}
+	return nil
+}
+
+// checkSpace requires a target that checkDisk accepts.
+func (t transition) checkSpace(target *Placement, sizeBytes uint64) error {
+	disk := t.getServer(target.Server).FindDisk(target.Disk)
+	if disk.ReservedBytes+sizeBytes+target.HeadroomBytes > disk.CapacityBytes+target.OvercommitBytes {
+		return fmt.Errorf("reserve %d bytes on disk %016x of server %d: %w", sizeBytes, disk.ID, target.Server, ErrNoSpace)
+	}
 	return nil
 }
 
@@ -116,7 +131,7 @@ func (t transition) changeVolumes(command *ChangeVolumes) []error {
 	mayStartMoves := expected == nil || *expected == t.startedMoveCount.Load()
 	var startedCount uint64
 	for index, change := range command.Changes {
-		isMove := change.Action == VolumeChange_ADD_REPLICA
+		isMove := change.Action == VolumeChange_ADD_REPLICA || change.Action == VolumeChange_BEGIN_STRIPE
 		if isMove && !mayStartMoves {
 			results[index] = ErrConflict
 		} else if results[index] = t.changeVolume(change); isMove && results[index] == nil {
@@ -152,7 +167,9 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		volume.CompactingReplica = 0
 	case VolumeChange_RESERVE:
 		for index := range volume.Replicas {
-			volume.Replicas[index].ReservedBytes = change.SizeBytes
+			if replica := &volume.Replicas[index]; replica.IsIndex == change.IsIndex {
+				replica.ReservedBytes = change.SizeBytes
+			}
 		}
 	case VolumeChange_DROP:
 		if volume.State != Sealed {
@@ -162,6 +179,10 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		volume = nil
 	case VolumeChange_LIMIT_EXPIRY:
 		volume.ExpiryMarks = volume.ExpiryMarks.Limit(max(change.Expiry.GetEndKey(), volume.ExpiryMarks.EndKey()), change.Expiry.GetExpiresAtUnix())
+	case VolumeChange_START_COOLING, VolumeChange_REQUEST_ENCODING, VolumeChange_BEGIN_STRIPE, VolumeChange_RETIRE_STRIPE, VolumeChange_REMOVE_STRIPE:
+		if err := t.changeEncoding(volume, change); err != nil {
+			return err
+		}
 	case VolumeChange_CLEAR_VOTER:
 		volume.clearVoter(change.Replica, change.RetainedKeys)
 	case VolumeChange_ACCEPT_LOSS:
@@ -190,9 +211,12 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		if replica.IsLearner() && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
 			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
 		}
+		if change.IsIndex && (volume.Stripe == nil || volume.Stripe.IsRetiring) {
+			return newInvalidError("volume %d has no stripe for an index replica", volume.ID)
+		}
 		volume.State = max(volume.State, Draining)
 		return t.appendReplica(volume, change.Target,
-			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
+			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes, IsIndex: change.IsIndex})
 	case VolumeChange_REMOVE_REPLICA:
 		if change.KeepsUncommitted && t.version.Get() >= version.Cluster2 {
 			t.keepUncommitted(volume)

@@ -129,7 +129,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		changes.SetLoggedHeartbeat(previous[index])
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
-			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0,
+			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0, GroupSlot: s.state.GetGroupSlot(call.request.Server),
 		}, nil)
 	}
 }

@@ -154,6 +154,9 @@ func (s *Server) registerProcedures() {
 	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))
 	protocol.LookupFiles.Handle(server, requireHistory(s, s.serveLookupFiles))
 	protocol.GetFileStates.Handle(server, requireHistory(s, s.serveGetFileStates))
+	protocol.ListShardGroups.Handle(server, requireHistory(s, s.serveListShardGroups))
+	protocol.ActivateStripe.Handle(server, requireHistory(s, s.serveActivateStripe))
+	protocol.AbortStripe.Handle(server, requireHistory(s, s.serveAbortStripe))
 	protocol.ReportDelay.HandleInline(server, s.serveReportDelay)
 }
 

@@ -1,0 +1,56 @@
+package replicaset
+
+// StripeState says how much of a volume's active stripe is known to be intact and reachable.
+type StripeState uint8
+
+const (
+	// StripeUnreadable is also the state of a volume without a stripe.
+	StripeUnreadable StripeState = iota
+	// StripeDegraded means that enough shards to decode remain, but not all.
+	StripeDegraded
+	// StripeComplete means that all shards remain.
+	StripeComplete
+)
+
+// GetStripeState returns the state of a stripe with intactCount of its shardCount shards, of which dataCount decode it.
+func GetStripeState(intactCount, dataCount, shardCount int) StripeState {
+	switch {
+	case intactCount >= shardCount:
+		return StripeComplete
+	case intactCount >= dataCount:
+		return StripeDegraded
+	}
+	return StripeUnreadable
+}
+
+// KeepsContent reports whether enough content remains without the source of the learner at learnerIndex. A move
+// needs this beside CanCompleteMove, since all index replicas of a volume read one stripe, and so are no independent copies.
+func (s Set[R]) KeepsContent(learnerIndex int, isIntact Predicate, stripe StripeState) bool {
+	learner := s[learnerIndex].Membership()
+	fullCount, hasIndex := 0, false
+	for index := range s {
+		switch member := s[index].Membership(); {
+		case member.ID == learner.Replaces && member.IsIndex:
+			return true
+		case member.ID == learner.Replaces || !isIntact(index):
+		case member.IsIndex:
+			hasIndex = true
+		default:
+			fullCount++
+		}
+	}
+	switch {
+	case learner.IsIndex:
+		return hasIndex && stripe == StripeComplete
+	case hasIndex && stripe != StripeUnreadable:
+		return HasCopyQuorum(fullCount + 1)
+	}
+	return HasCopyQuorum(fullCount)
+}
+
+// CountTolerableFailures returns how many more disks a volume can lose, whichever they are, and still serve every file;
+// or -1 if it cannot serve them now. The counts are those of its intact and reachable replicas, and
+// spareShardCount is that of such shards minus the data shards. A disk may have both a replica and a shard, so the two are never added.
+func CountTolerableFailures(fullCount, indexCount, spareShardCount int) int {
+	return max(fullCount-1, min(fullCount+indexCount-1, spareShardCount), -1)
+}
