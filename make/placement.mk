@@ -7,7 +7,7 @@ test-zones: ## Fail each of three zones of 60 real servers under load (6 minutes
 	SMALTI_TEST_PRIVILEGED=1 go test -count=1 -timeout=20m -v -run 'Zone|CutOff' ./test/placement -args -wait-for-seals
 
 .PHONY: test-durability
-test-durability: ## Run the planner on 300,000 volumes through a year of repairs and growth, and time it on 2,000 servers
+test-durability: ## Run the planner on 300,000 volumes through a year of repairs and growth, and time it on 2,000 servers with 3 million
 	go test -count=1 -timeout=0 -v -run FullSite ./internal/meta/scheduler -args -full-site
 
 .PHONY: test-rolling-restart

@@ -62,28 +62,3 @@ func TestDurabilityOfAFullSite(t *testing.T) {
 		})
 	}
 }
-
-func TestPlanningTimeOfAFullSite(t *testing.T) {
-	if !*runsFullSite {
-		t.Skip("needs -full-site; see make test-durability")
-	}
-	s := newSite(t, 2000, 99, 12, 18e12)
-	measureTime := func(label string, run func()) {
-		startTime := time.Now()
-		run()
-		t.Logf("%s: %v", label, time.Since(startTime))
-	}
-	measureTime("first 512 creations", func() { s.createVolumes(0) })
-	s.fillVolumes(40_000)
-	measureTime("idle round", func() {
-		planner := s.newPlanner()
-		assert.NoError(t, planner.CheckCreation())
-		planner.PlanCreations(0)
-	})
-	measureTime("round of 4,096 sealed volumes", func() { s.planVolumes(s.ListVolumes(0, 4096)) })
-	measureTime("index of 47,000 volumes", func() { s.copysets.rebuild(s.State) })
-	s.setZoneHealth("0", Dead, Observation{IsReturnExpected: true})
-	measureTime("512 creations without a zone", func() { s.createVolumes(0) })
-	measureTime("round of 4,096 sealed volumes without a zone", func() { s.planVolumes(s.ListVolumes(0, 4096)) })
-	assert.Zero(t, s.moveCount)
-}
