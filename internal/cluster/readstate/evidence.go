@@ -37,3 +37,16 @@ func MayBeSaved(voters [replicaset.VoterCount]Evidence) bool {
 	}
 	return mayBeAcknowledged && replicaset.HasUploadQuorum(possibleCount)
 }
+
+// Commits has the facts about a volume that decide whether the log has all its commits.
+type Commits struct {
+	// KeepsUncommitted and IsRebuilt are as in protocol.Volume.
+	KeepsUncommitted, IsRebuilt, IsImport bool
+	// MayPrecedeRestart is set if a majority of the metadata nodes may have restarted since the volume's creation.
+	MayPrecedeRestart bool
+}
+
+// MayBeLost reports whether only the replicas can tell that a key without a commit was never saved.
+func (c Commits) MayBeLost() bool {
+	return c.KeepsUncommitted && !c.IsImport && (c.MayPrecedeRestart || c.IsRebuilt)
+}

@@ -70,9 +70,12 @@ func (v *Volume) HasConfirmationQuorum(hasConfirmed replicaset.Predicate) bool {
 // IsRebuilt reports whether a rebuild described v.
 func (v *Volume) IsRebuilt() bool { return v.Epoch >= protocol.EpochsPerRecovery }
 
-// MayLackCommits reports whether only the replicas can tell that a key of volume without a commit was never saved.
+// MayLackCommits is readstate.Commits.MayBeLost for volume.
 func (s *State) MayLackCommits(volume *Volume) bool {
-	return volume.KeepsUncommitted && volume.Import == nil && (volume.ID < s.GetLastRestart().GetNextVolume() || volume.IsRebuilt())
+	return readstate.Commits{
+		KeepsUncommitted: volume.KeepsUncommitted, IsRebuilt: volume.IsRebuilt(), IsImport: volume.Import != nil,
+		MayPrecedeRestart: volume.ID < s.GetLastRestart().GetNextVolume(),
+	}.MayBeLost()
 }
 
 // MayHaveSavedUncommittedFile reports whether the reports of the initial voters leave open that some key of a volume without a commit was saved.

@@ -109,8 +109,8 @@ func isSealed(volume *protocol.Volume) bool {
 	return volume.GetState() == protocol.VolumeState_VOLUME_STATE_SEALED
 }
 
-// mayLackCommits reports whether a recovery, or the repetition of an interrupted upload, may yet commit a file that a replica has stored.
-func mayLackCommits(volume *protocol.Volume) bool {
+// mayGainCommits reports whether a recovery, or the repetition of an interrupted upload, may yet commit a file that a replica has stored.
+func mayGainCommits(volume *protocol.Volume) bool {
 	return volume.MayLackFiles || volume.KeepsUncommitted && volume.State == protocol.VolumeState_VOLUME_STATE_DRAINING
 }
 
@@ -161,7 +161,7 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			break
 		}
 	}
-	unscanned := retention.Unscanned{HasAllLiveFiles: err == nil && reportedCount == 0, AreCommitsFinal: !mayLackCommits(t.replica.Volume())}
+	unscanned := retention.Unscanned{HasAllLiveFiles: err == nil && reportedCount == 0, AreCommitsFinal: !mayGainCommits(t.replica.Volume())}
 	if retention.CanErase(retention.Evidence{Unscanned: &unscanned}) {
 		err = t.replica.Store().ReleaseUnscannedRanges()
 	}

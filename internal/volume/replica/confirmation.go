@@ -79,10 +79,13 @@ func (r *Replica) confirmVolume(restartCount uint32) error {
 	return nil
 }
 
-// mayLackCommits is true wherever metadata.State.MayLackCommits is.
+// mayLackCommits is true wherever metadata.State.MayLackCommits is. A server does not know which volumes precede the last restart.
 func (r *Replica) mayLackCommits() bool {
 	volume := r.Volume()
-	return volume.KeepsUncommitted && volume.Import == nil && (r.manager.session.GetRestartCount() > 0 || volume.IsRebuilt())
+	return readstate.Commits{
+		KeepsUncommitted: volume.KeepsUncommitted, IsRebuilt: volume.IsRebuilt(), IsImport: volume.Import != nil,
+		MayPrecedeRestart: r.manager.session.GetRestartCount() > 0,
+	}.MayBeLost()
 }
 
 // LookupSaved returns the record of a file that may be served, and otherwise the error for its read. The volume must be confirmed.
