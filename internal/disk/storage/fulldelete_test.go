@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,4 +102,33 @@ func TestFullDiskOpensWithAJournal(t *testing.T) {
 		require.NoError(t, r.disk.CheckJournalsReplayed())
 		requireFiles(t, r, journaled)
 	})
+}
+
+// The log has no room for the tombstone, so a crash between the block and the header of the index leaves no tail to replay.
+func TestListingCorrectsTheTotalsOfAnInterruptedCheckpointOnAFullDisk(t *testing.T) {
+	for writeCount := 1; writeCount <= 3; writeCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			storeFiles(t, r, 200, sectorSize-fixedHeaderSize-checksumSize)
+			require.NoError(t, r.syncCheckpoint())
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			require.NoError(t, r.Delete([]uint32{5}))
+			remainingCount := writeCount
+			memory.SetHook(func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationWrite {
+					if remainingCount--; remainingCount < 0 {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})
+			_ = r.checkpoint() // The hook may interrupt it.
+			recovered := openReplica(t, crashClone(memory, vfs.KeepUnsynced))
+			stored, _, err := recovered.ListKeys()
+			require.NoError(t, err)
+			require.Equal(t, stored.Count(), recovered.GetStats().FileCount)
+		})
+	}
 }

@@ -51,12 +51,19 @@ func (r *ReplicaStore) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
 	return rebuilt, r.recountTotals()
 }
 
-// recountTotals corrects the totals while batches continue. It requires filesMutex.
-func (r *ReplicaStore) recountTotals() error {
+// recountTotals requires filesMutex.
+func (r *ReplicaStore) recountTotals() error { return r.scanAndRecount(func(uint32, entry) {}) }
+
+// scanAndRecount visits the entries, and corrects the totals while batches continue. It requires filesMutex.
+// Those of a checkpoint can be too high, if it was interrupted on a full disk, whose log has no record of a tombstone in the index.
+func (r *ReplicaStore) scanAndRecount(visit func(key uint32, e entry)) error {
 	var recounted totals
 	snapshot, err := r.takeSnapshot()
 	if err == nil {
-		err = r.scanSnapshot(snapshot, func(_ uint32, e entry) { recounted.addEntry(e, 1) })
+		err = r.scanSnapshot(snapshot, func(key uint32, e entry) {
+			recounted.addEntry(e, 1)
+			visit(key, e)
+		})
 	}
 	if err != nil || r.index != snapshot.index { // the scan has rebuilt blocks, and recounted
 		return err

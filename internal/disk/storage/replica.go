@@ -175,11 +175,7 @@ func (r *ReplicaStore) scanEntriesLocked(visit func(key uint32, e entry)) error 
 	if err := r.rescanRanges(); err != nil {
 		return err
 	}
-	snapshot, err := r.takeSnapshot()
-	if err != nil {
-		return err
-	}
-	return r.scanSnapshot(snapshot, visit)
+	return r.scanAndRecount(visit)
 }
 
 // entrySnapshot is the entries at one instant. It is valid while filesMutex is held.
