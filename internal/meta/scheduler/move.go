@@ -89,9 +89,9 @@ func (v *volumePlanner) planMoves() {
 }
 
 // isComparisonPending reports whether the source of a move may still report that it has no uncommitted
-// files. Its removal before that report sets KeepsUncommitted, which prevents the drop of the volume.
+// files, as a shadowed one without a store does too. Its removal before that report sets KeepsUncommitted, which prevents the drop of the volume.
 func (v *volumePlanner) isComparisonPending(sourceID uint32) bool {
-	return v.ages.State < comparisonTimeout && v.mayHaveUncommittedCopy(sourceID) && v.isReplicaAvailable(v.Volume, *v.FindReplica(sourceID))
+	return v.ages.State < comparisonTimeout && v.mayHaveUncommittedCopy(sourceID) && v.getDisk(*v.FindReplica(sourceID)).isAvailable()
 }
 
 // isIncomplete reports whether an available replica of a sealed volume may lack files

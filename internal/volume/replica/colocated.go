@@ -54,21 +54,23 @@ func (m *Manager) describeColocatedReplicas(open *Replica) (statuses []metaclien
 	if restartCount == 0 || !slices.ContainsFunc(open.Volume().Replicas, isColocated) {
 		return nil
 	}
-	addStatus := func(replicaID uint32, stats storage.Stats) {
+	addStatus := func(replicaID uint32, stats storage.Stats, mayHaveUncommitted bool) {
 		statuses = append(statuses, metaclient.ReplicaStatus{
 			Volume: open.volumeID, Replica: replicaID, SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
-			MissingCount: protocol.UnknownMissingCount, MayHaveUncommitted: true, RestartCount: restartCount,
+			MissingCount: protocol.UnknownMissingCount, MayHaveUncommitted: mayHaveUncommitted, RestartCount: restartCount,
 		})
 	}
+	volume := open.Volume()
 	for _, replicaID := range m.listEmptyColocatedReplicas(open.volumeID) {
-		addStatus(replicaID, storage.Stats{})
+		// It has no store to report on after its removal, so it denies all keys now, unless its disk may be an earlier copy.
+		addStatus(replicaID, storage.Stats{}, volume.State != protocol.VolumeState_VOLUME_STATE_SEALED || volume.FindMember(replicaID).GetDivergenceSlot() != 0)
 	}
 	for _, r := range m.OpenColocatedReplicas(open.volumeID) {
 		if r.confirmation.restartCount.Load() < restartCount {
 			r.StartLoading()
 			continue
 		}
-		addStatus(r.id, r.store.GetStats())
+		addStatus(r.id, r.store.GetStats(), true)
 	}
 	return statuses
 }
