@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
-	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // A waiver is refused without it. Afterwards the lost disks may turn up. They must then be refused.
 var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin (recover --declare-loss|accept-loss)`), priority: 40, apply: func(s *simulation, _ [][]string) error {
-	if s.round.appliedRemedies["declare the loss"] || !s.hasLostVolumeDisk() && !s.hasReservedIDs() && !s.hasOnlyMovedVolumesWaiting() {
+	if s.round.appliedRemedies["declare the loss"] || !s.hasLostVolumeDisk() && !s.hasReservedIDs() {
 		return errNotApplicable
 	}
 	volumes, err := s.listVolumes()
@@ -38,7 +36,7 @@ var _ = register(&remedies, remedy{name: "empty the lost disks", pattern: regexp
 	return nil
 }})
 
-// hasLostVolumeDisk includes earlier rounds. A cluster with every disk needs a declaration only for an import, or for former replicas.
+// hasLostVolumeDisk includes earlier rounds. A cluster with every disk needs a declaration only for an import.
 func (s *simulation) hasLostVolumeDisk() bool {
 	return len(s.round.lostServers) > 0 || slices.ContainsFunc(s.listMachines(volumeRole), func(m *machine) bool {
 		return slices.ContainsFunc(m.disks, func(d *disk) bool { return d.wipeCount > 0 })
@@ -49,14 +47,4 @@ func (s *simulation) hasLostVolumeDisk() bool {
 func (s *simulation) hasReservedIDs() bool {
 	listing, _ := callMetadata(s, protocol.ListImports, new(protocol.ListImportsRequest))
 	return s.old != nil || listing.GetSettings().GetEndReserved() != 0
-}
-
-// hasOnlyMovedVolumesWaiting reports whether volumes wait, and each is incomplete after the removal of an initial voter.
-// A rebuild counts former replicas by their disks, so it takes one for absent if a later move has used its disk again.
-func (s *simulation) hasOnlyMovedVolumesWaiting() bool {
-	plan, _ := callMetadata(s, protocol.AcceptLoss, new(protocol.AcceptLossRequest))
-	return len(plan.GetVolumes()) > 0 && !slices.ContainsFunc(plan.Volumes, func(waiting *protocol.VolumeWaiver) bool {
-		initial := filterElements(s.getVolume(waiting.Volume).GetReplicas(), func(replica *protocol.ReplicaDetail) bool { return replicaset.IsInitial(replica.Id) })
-		return waiting.State != readstate.Incomplete.String() || len(initial) == replicaset.VoterCount
-	})
 }

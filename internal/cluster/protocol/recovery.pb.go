@@ -710,6 +710,8 @@ type Evidence struct {
 	RecoveryCount uint32 `protobuf:"varint,9,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// The live files at some time after the seal. It is absent unless the disk has seen a complete list.
 	SavedKeys *KeySet `protobuf:"bytes,11,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
+	// The initial voter that was created on the disk, or 0 if there was none or release 0.3.0 created it.
+	InitialVoter uint32 `protobuf:"varint,12,opt,name=initial_voter,json=initialVoter,proto3" json:"initial_voter,omitempty"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -803,6 +805,13 @@ func (x *Evidence) GetSavedKeys() *KeySet {
 		return x.SavedKeys
 	}
 	return nil
+}
+
+func (x *Evidence) GetInitialVoter() uint32 {
+	if x != nil {
+		return x.InitialVoter
+	}
+	return 0
 }
 
 func (x *Evidence) GetCommitted() []uint64 {
@@ -1827,7 +1836,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\xe1\x03\n" +
+	"nextVolume\"\x86\x04\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
@@ -1838,7 +1847,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12%\n" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x126\n" +
 	"\n" +
-	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12\x1c\n" +
+	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12#\n" +
+	"\rinitial_voter\x18\f \x01(\rR\finitialVoter\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"J\n" +

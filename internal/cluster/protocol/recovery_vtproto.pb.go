@@ -696,6 +696,11 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVoter))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SavedKeys != nil {
 		size, err := m.SavedKeys.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2025,6 +2030,9 @@ func (m *Evidence) SizeVT() (n int) {
 	if m.SavedKeys != nil {
 		l = m.SavedKeys.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InitialVoter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialVoter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4278,6 +4286,25 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoter", wireType)
+			}
+			m.InitialVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8575,6 +8602,25 @@ func (m *Evidence) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoter", wireType)
+			}
+			m.InitialVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -286,6 +286,6 @@ func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
 		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests), ComparedReplica: e.ComparedReplica,
-		SavedKeys: e.SavedKeys,
+		SavedKeys: e.SavedKeys, InitialVoter: e.InitialVoter,
 	}
 }

@@ -46,7 +46,9 @@ type Entry struct {
 	// In a volume from before cluster version 3: a replica on this disk of which every marked copy was compared with another, or 0. From cluster version 4 on.
 	ComparedReplica uint32 `protobuf:"varint,9,opt,name=compared_replica,json=comparedReplica,proto3" json:"compared_replica,omitempty"`
 	// The files of the sealed volume, so that a rebuild notices one that damage has erased. From cluster version 4 on.
-	SavedKeys     *protocol.KeySet `protobuf:"bytes,10,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
+	SavedKeys *protocol.KeySet `protobuf:"bytes,10,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
+	// The id of the initial voter that was created on this disk, or 0. It outlasts that replica, and later ones on the disk.
+	InitialVoter  uint32 `protobuf:"varint,11,opt,name=initial_voter,json=initialVoter,proto3" json:"initial_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *Entry) GetSavedKeys() *protocol.KeySet {
 		return x.SavedKeys
 	}
 	return nil
+}
+
+func (x *Entry) GetInitialVoter() uint32 {
+	if x != nil {
+		return x.InitialVoter
+	}
+	return 0
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -324,7 +333,7 @@ var File_internal_disk_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xab\x04\n" +
+	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xd0\x04\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -338,7 +347,8 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x126\n" +
 	"\n" +
 	"saved_keys\x18\n" +
-	" \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x1a@\n" +
+	" \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12#\n" +
+	"\rinitial_voter\x18\v \x01(\rR\finitialVoter\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x04\n" +

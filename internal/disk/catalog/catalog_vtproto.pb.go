@@ -52,6 +52,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVoter))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.SavedKeys != nil {
 		if vtmsg, ok := interface{}(m.SavedKeys).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -487,6 +492,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = proto.Size(m.SavedKeys)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InitialVoter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialVoter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1060,6 +1068,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoter", wireType)
+			}
+			m.InitialVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2175,6 +2202,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoter", wireType)
+			}
+			m.InitialVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

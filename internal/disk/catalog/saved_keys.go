@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // SetSavedKeys sets Entry.SavedKeys of a sealed volume that the catalog has. Later deletes cause no write. It needs cluster version 4.
@@ -18,5 +19,14 @@ func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap, 
 	if entry.SavedKeys == nil || entry.SavedKeys.MayLackCommits && !mayLackCommits ||
 		live.Subtract(recorded).Count() > 0 || recorded.Subtract(committed).Subtract(deleted).Count() > 0 {
 		entry.SavedKeys, c.unsynced[volume] = &protocol.KeySet{Bitmap: live, MayLackCommits: mayLackCommits}, true
+	}
+}
+
+// RecordReplica sets Entry.InitialVoter of a volume that the catalog has, if replica is one.
+func (c *Catalog) RecordReplica(volume, replica uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[volume]; entry != nil && replicaset.IsInitial(replica) && entry.InitialVoter == 0 {
+		entry.InitialVoter, c.unsynced[volume] = replica, true
 	}
 }

@@ -63,11 +63,18 @@ func (v *MergedVolume) lacksVoter() bool {
 
 // lacksFormerVoter reports whether a removed replica that may have kept uncommitted files gave no evidence.
 func (v *MergedVolume) lacksFormerVoter() bool {
-	return v.KeepsUncommitted && !v.hasEveryFormerDisk() && v.countInitialReplicas() < replicaset.VoterCount
+	return v.KeepsUncommitted && v.countAbsentFormerVoters() > 0
 }
 
-func (v *MergedVolume) countInitialReplicas() int {
-	return len(slices.DeleteFunc(v.listReplicas(), func(replica *member) bool { return !replicaset.IsInitial(replica.Id) }))
+// countAbsentFormerVoters returns an upper bound on the removed initial voters whose disks gave no evidence. Only those took uploads.
+func (v *MergedVolume) countAbsentFormerVoters() int {
+	absentCount := 0
+	for id := uint32(1); replicaset.IsInitial(id); id++ {
+		if v.initialVoters>>id&1 == 0 && !slices.ContainsFunc(v.listReplicas(), func(replica *member) bool { return replica.Id == id }) {
+			absentCount++
+		}
+	}
+	return min(absentCount, v.countAbsentFormerDisks())
 }
 
 // hasEveryDisk reports whether the disk of each replica that the volume has ever had gave evidence.
@@ -82,8 +89,7 @@ func (v *MergedVolume) countAbsentFormerDisks() int {
 
 // lacksWitness reports whether an absent disk may have a file of which no source has a trace.
 func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
-	// Only the initial replicas take uploads.
-	absentVoterCount := min(v.countAbsentFormerDisks(), replicaset.VoterCount-v.countInitialReplicas())
+	absentVoterCount := v.countAbsentFormerVoters()
 	switch {
 	case v.hasFinalCommits:
 		return false

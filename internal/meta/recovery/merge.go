@@ -53,7 +53,9 @@ type MergedVolume struct {
 	absentCount int
 	// formerDisks are the present disks that have the volume in their catalog, and no member.
 	formerDisks map[uint64]bool
-	sizeBytes   uint64
+	// initialVoters has bit i set if the catalog of a present disk records the creation of the initial voter with id i.
+	initialVoters uint32
+	sizeBytes     uint64
 	// stored includes the keys of retired replicas.
 	stored, committed, deleted bitmap.Bitmap
 	// verified has the keys of verified replicas, and comparedKeys those whose copies decide their state.
@@ -124,6 +126,7 @@ func (v *MergedVolume) addEvidence(evidence *protocol.Evidence) {
 	v.hasVoidTombstone = v.hasVoidTombstone || void.Count() > 0
 	v.deleted.AddAll(bitmap.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
+	v.initialVoters |= 1 << evidence.InitialVoter
 	isOnDisk := func(holder *member) bool { return holder.Disk == evidence.Disk }
 	if evidence.Disk != 0 && evidence.Volume != nil && !slices.ContainsFunc(v.members, isOnDisk) {
 		v.formerDisks[evidence.Disk] = true

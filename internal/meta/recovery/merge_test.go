@@ -278,3 +278,27 @@ func TestUnusedReplicaIDLeavesNoDoubtIfEveryServerIsPresent(t *testing.T) {
 		require.Equal(t, !evidence.HasEveryServer, volume.MayLackFiles)
 	}
 }
+
+// Three moves have rotated the replicas over four disks, so only one disk is no member's.
+func TestMergeFindsTheInitialVotersOnDisksThatMovesHaveUsedAgain(t *testing.T) {
+	for _, isRecorded := range []bool{false, true} {
+		volume := newTestVolume(1)
+		volume.NextReplica, volume.Replicas = 7, []*protocol.VolumeMember{{Id: 4, Disk: 4}, {Id: 5, Disk: 1}, {Id: 6, Disk: 2}}
+		evidence := Evidence{IsPresent: func(uint64) bool { return true }, HasEveryServer: true, HasDiverged: func(_, _ *protocol.Evidence) bool { return false }}
+		for disk := uint64(1); disk <= 4; disk++ {
+			report := &protocol.Evidence{VolumeId: volume.Id, Disk: disk, Volume: volume}
+			if isRecorded && disk < 4 {
+				report.InitialVoter = uint32(disk)
+			}
+			for _, member := range volume.Replicas {
+				if member.Disk == disk {
+					report.Replicas = []*protocol.StoredReplica{{Id: member.Id, Disk: disk, Stored: keyZero}}
+				}
+			}
+			evidence.Reports = append(evidence.Reports, report)
+		}
+		merged, err := Merge(evidence)
+		require.NoError(t, err)
+		require.Equal(t, !isRecorded, merged.MayLackFiles)
+	}
+}
