@@ -222,7 +222,9 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if found, err := copies.Identify(scheme, stores[index], key); err == nil && (!needsRead || copies.IsIntact(stores[index], key)) {
+		if found, isEncoded := m.identifyEncodedCopy(ctx, stores[index], key, request.VerifiesContent); isEncoded {
+			response.Digests[position] = found
+		} else if found, err := copies.Identify(scheme, stores[index], key); err == nil && (!needsRead || copies.IsIntact(stores[index], key)) {
 			response.Digests[position] = found
 		} else if r := m.Get(request.Volume); request.VerifiesContent && errors.Is(err, storage.ErrCorrupt) && r != nil && r.store == stores[index] {
 			r.RequestRepair(key, err) // The caller keeps its store until then.

@@ -216,8 +216,12 @@ func (r *Replica) describeStripe(status *metaclient.ReplicaStatus, now time.Time
 	}
 }
 
-// identifyEncodedCopy is copies.Identify for a file of the stripe. With readsContent, it also reads that under any scheme.
-func (r *Replica) identifyEncodedCopy(ctx context.Context, key uint32, readsContent bool) (content copystate.ContentID, isEncoded bool) {
+// identifyEncodedCopy is copies.Identify for a file in the stripe of an open index replica. With readsContent, it also reads that under any scheme.
+func (m *Manager) identifyEncodedCopy(ctx context.Context, store *storage.ReplicaStore, key uint32, readsContent bool) (content copystate.ContentID, isEncoded bool) {
+	r := m.Get(store.ID().Volume)
+	if r == nil || r.store != store {
+		return nil, false
+	}
 	active, _ := r.LoadStripe(ctx) // Without a stripe, the caller finds no copy in the store.
 	if !active.HasKey(key) {
 		return nil, false

@@ -1,6 +1,7 @@
 package stripeclient
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -49,7 +50,7 @@ func DecodeDescriptor(encoded []byte) (*Descriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if GetID(outer.Volume.GetPendingStripe()) != layout.ID {
+	if !bytes.Equal(outer.Volume.GetPendingStripe().GetId(), layout.ID[:]) {
 		return nil, fmt.Errorf("the descriptor of stripe %s has a volume with another pending stripe", layout.ID)
 	}
 	return &Descriptor{Stripe: layout, Volume: outer.Volume, RecoveryCount: outer.RecoveryCount, Digest: ComputeDigest(encoded)}, nil
