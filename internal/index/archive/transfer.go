@@ -63,6 +63,19 @@ func NewReader(ctx context.Context, storage Storage, point Point) (*Reader, erro
 	return nil, fmt.Errorf(`the archive has no restore point %s; see "smalti admin index restore-points"`, point)
 }
 
+// ListFiles returns the files that the reader may read.
+func (r *Reader) ListFiles() (files []File) {
+	for index := range r.base.pageCount {
+		files = append(files, r.base.pages[index])
+	}
+	for _, s := range r.segments {
+		if s.firstSequence <= r.sequence {
+			files = append(files, s.File)
+		}
+	}
+	return files
+}
+
 // ReadPages sends the pages of the checkpoint, and closes pages.
 func (r *Reader) ReadPages(ctx context.Context, pages chan<- []byte) error {
 	defer close(pages)

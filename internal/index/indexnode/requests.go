@@ -23,7 +23,7 @@ var (
 	errNotRunning = rpc.Errorf(rpc.Unavailable, "this index node is starting, or copying a peer's checkpoint")
 	errLagging    = rpc.Errorf(rpc.Unavailable, "this index node has not applied the latest commands")
 	errNoResult   = rpc.Errorf(rpc.Unavailable, "the command is committed, but this index node did not keep its result")
-	errNotAdmin   = rpc.Errorf(rpc.PermissionDenied, "changing the access keys, holds or settings of the index needs an admin token")
+	errNotAdmin   = rpc.Errorf(rpc.PermissionDenied, "loading the index, or changing its access keys, holds or settings, needs an admin token")
 	errOverloaded = rpc.Errorf(rpc.Overloaded, "this index node has too many requests in progress")
 )
 
@@ -98,7 +98,7 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 func isAdministrative(operation *schema.Operation) bool {
 	switch operation.GetKind().(type) {
 	case *schema.Operation_CreateAccessKey, *schema.Operation_DeleteAccessKey, *schema.Operation_ChangeSettings,
-		*schema.Operation_AcquireHold, *schema.Operation_RenewHold, *schema.Operation_ReleaseHold:
+		*schema.Operation_AcquireHold, *schema.Operation_RenewHold, *schema.Operation_ReleaseHold, *schema.Operation_LoadRows:
 		return true
 	}
 	return false

@@ -31,23 +31,27 @@ func (c Config) restoreState(ctx context.Context) (replog.Changes, error) {
 		return nil, err
 	}
 	return counter(last.Sequence), c.createState(1, func(store *pebblestore.Store) error {
-		pages := make(chan []byte, maxQueuedPages)
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.Go(func() error { return reader.ReadPages(groupCtx, pages) })
-		group.Go(func() error { return store.LoadPages(pages) })
-		if err := group.Wait(); err != nil {
+		if err := LoadArchive(ctx, reader, store); err != nil {
 			return err
 		}
-		apply := func(records []journal.Record) error {
-			_, err := applyRecords(ctx, store, new(digestSamples), records)
-			return err
-		}
-		if err := reader.ReadCommands(ctx, apply); err != nil {
-			return err
-		}
-		if err := apply([]journal.Record{last}); err != nil {
+		if _, err := applyRecords(ctx, store, new(digestSamples), []journal.Record{last}); err != nil {
 			return err
 		}
 		return store.Flush()
+	})
+}
+
+// LoadArchive fills an empty store with the state that reader leads to.
+func LoadArchive(ctx context.Context, reader *archive.Reader, store *pebblestore.Store) error {
+	pages := make(chan []byte, maxQueuedPages)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return reader.ReadPages(groupCtx, pages) })
+	group.Go(func() error { return store.LoadPages(pages) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return reader.ReadCommands(ctx, func(records []journal.Record) error {
+		_, err := applyRecords(ctx, store, new(digestSamples), records)
+		return err
 	})
 }

@@ -130,7 +130,12 @@ func (t *transaction) applyOperation(lease *leaseRow, operation *schema.Operatio
 		return t.appendPart(lease, kind.AppendPart, result)
 	case *schema.Operation_FinishUpload:
 		return t.finishUpload(lease, kind.FinishUpload, result)
+	case *schema.Operation_LoadRows:
+		return t.loadRows(kind.LoadRows)
 	case *schema.Operation_CreateBucket:
+		if t.state.IsLoading {
+			return schema.Status_NOT_READY
+		}
 		return t.createBucket(kind.CreateBucket, result)
 	case *schema.Operation_ConfigureBucket:
 		return t.configureBucket(kind.ConfigureBucket, result)

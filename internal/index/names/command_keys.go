@@ -164,9 +164,15 @@ func AppendConflictKeys(keys []uint64, command *schema.Command) []uint64 {
 		if bucketID, name := getChangedName(operation); name != "" {
 			keys = append(keys, hashName(bucketID, name))
 		}
+		for _, row := range operation.GetLoadRows().GetRows() {
+			if len(row.GetKey()) > numberedKeySize && row.Key[0] == objectTable {
+				bucketID, name := splitNumberedKey(row.Key)
+				keys = append(keys, hashName(bucketID, string(name)))
+			}
+		}
 		switch operation.Kind.(type) {
 		case *schema.Operation_CreateBucket, *schema.Operation_ConfigureBucket, *schema.Operation_DeleteBucket,
-			*schema.Operation_CreateAccessKey, *schema.Operation_DeleteAccessKey:
+			*schema.Operation_CreateAccessKey, *schema.Operation_DeleteAccessKey, *schema.Operation_LoadRows:
 			keys = append(keys, configConflictKey)
 		}
 	}

@@ -66,6 +66,9 @@ func (v *view) isUploadExpired(rules []*schema.LifecycleRule, upload *schema.Upl
 }
 
 func (t *transaction) applyLifecycle(command *schema.ApplyLifecycle) {
+	if t.state.IsLoading {
+		return // A repeated load would bring the objects back.
+	}
 	rules := t.readBucketConfig(command.BucketId).LifecycleRules
 	for _, candidate := range command.Objects {
 		row, status := t.findExistingObject(command.BucketId, candidate.Name, nil)

@@ -23,6 +23,9 @@ func (s *snapshot) runQuery(query *schema.Query, result *schema.QueryResult) sch
 	if !s.isCredentialValid(query.Credential) {
 		return schema.Status_NO_SUCH_ACCESS_KEY
 	}
+	if s.state.IsLoading && (query.GetGetBucket() != nil || query.GetListBuckets() != nil) {
+		return schema.Status_NOT_READY // Only these return the bucket id that other requests need.
+	}
 	switch kind := query.Kind.(type) {
 	case *schema.Query_GetObject:
 		return s.getObject(kind.GetObject, result)

@@ -91,6 +91,8 @@ func (o *Operation) checkKind() error {
 	switch kind := o.GetKind().(type) {
 	case *Operation_ClaimFiles:
 		return checkList("file_ids", kind.ClaimFiles.GetFileIds(), checkFileID)
+	case *Operation_LoadRows:
+		return cmp.Or(checkRange("load_id", kind.LoadRows.GetLoadId(), 1, math.MaxUint64), checkRange("last_id", kind.LoadRows.GetLastId(), 0, math.MaxInt64))
 	case *Operation_ReleaseFiles:
 		return checkList("file_ids", kind.ReleaseFiles.GetFileIds(), checkFileID)
 	case *Operation_PutObject:

@@ -903,6 +903,7 @@ type Operation struct {
 	//	*Operation_RenewHold
 	//	*Operation_ReleaseHold
 	//	*Operation_ChangeSettings
+	//	*Operation_LoadRows
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1132,6 +1133,15 @@ func (x *Operation) GetChangeSettings() *Settings {
 	return nil
 }
 
+func (x *Operation) GetLoadRows() *LoadRows {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_LoadRows); ok {
+			return x.LoadRows
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1217,6 +1227,10 @@ type Operation_ChangeSettings struct {
 	ChangeSettings *Settings `protobuf:"bytes,24,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type Operation_LoadRows struct {
+	LoadRows *LoadRows `protobuf:"bytes,40,opt,name=load_rows,json=loadRows,proto3,oneof"`
+}
+
 func (*Operation_ClaimFiles) isOperation_Kind() {}
 
 func (*Operation_ReleaseFiles) isOperation_Kind() {}
@@ -1256,6 +1270,8 @@ func (*Operation_RenewHold) isOperation_Kind() {}
 func (*Operation_ReleaseHold) isOperation_Kind() {}
 
 func (*Operation_ChangeSettings) isOperation_Kind() {}
+
+func (*Operation_LoadRows) isOperation_Kind() {}
 
 // ClaimFiles makes the lease the owner of newly assigned ids. The sender claims an id only once,
 // and sends no content to it before the claim is acknowledged.
@@ -2573,6 +2589,130 @@ func (x *ReleaseHold) GetId() uint64 {
 	return 0
 }
 
+// LoadRows writes the buckets and objects of a backup. The first of a load needs an index that has never had a bucket, and
+// fails with ALREADY_EXISTS otherwise. Until the last, requests that name a bucket get NOT_READY. Later ones get ALREADY_FINISHED.
+type LoadRows struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	LoadId uint64                 `protobuf:"fixed64,1,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	// State.last_id of the backup.
+	LastId        uint64 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	IsLast        bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRows) Reset() {
+	*x = LoadRows{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRows) ProtoMessage() {}
+
+func (x *LoadRows) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRows.ProtoReflect.Descriptor instead.
+func (*LoadRows) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *LoadRows) GetLoadId() uint64 {
+	if x != nil {
+		return x.LoadId
+	}
+	return 0
+}
+
+func (x *LoadRows) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *LoadRows) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LoadRows) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+// Row is in the format of package names.
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_internal_index_schema_commands_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_commands_proto_rawDesc = "" +
@@ -2637,8 +2777,7 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\aGarbage\x12\x1e\n" +
 	"\vdue_time_ms\x18\x01 \x01(\x03R\tdueTimeMs\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\x0f\n" +
-	"\rRecordRestore\"\xf0\n" +
-	"\n" +
+	"\rRecordRestore\"\xa7\v\n" +
 	"\tOperation\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.smalti.index.CredentialR\n" +
@@ -2667,7 +2806,8 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\n" +
 	"renew_hold\x18\x16 \x01(\v2\x17.smalti.index.RenewHoldH\x00R\trenewHold\x12>\n" +
 	"\frelease_hold\x18\x17 \x01(\v2\x19.smalti.index.ReleaseHoldH\x00R\vreleaseHold\x12A\n" +
-	"\x0fchange_settings\x18\x18 \x01(\v2\x16.smalti.index.SettingsH\x00R\x0echangeSettingsB\x06\n" +
+	"\x0fchange_settings\x18\x18 \x01(\v2\x16.smalti.index.SettingsH\x00R\x0echangeSettings\x125\n" +
+	"\tload_rows\x18( \x01(\v2\x16.smalti.index.LoadRowsH\x00R\bloadRowsB\x06\n" +
 	"\x04kind\"'\n" +
 	"\n" +
 	"ClaimFiles\x12\x19\n" +
@@ -2761,7 +2901,15 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
 	"durationMs\"\x1d\n" +
 	"\vReleaseHold\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02idB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"\x02id\x18\x01 \x01(\x04R\x02id\"|\n" +
+	"\bLoadRows\x12\x17\n" +
+	"\aload_id\x18\x01 \x01(\x06R\x06loadId\x12\x17\n" +
+	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12%\n" +
+	"\x04rows\x18\x03 \x03(\v2\x11.smalti.index.RowR\x04rows\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"-\n" +
+	"\x03Row\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05valueB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_commands_proto_rawDescOnce sync.Once
@@ -2775,7 +2923,7 @@ func file_internal_index_schema_commands_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_commands_proto_rawDescData
 }
 
-var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Command)(nil),         // 0: smalti.index.Command
 	(*OpenLease)(nil),       // 1: smalti.index.OpenLease
@@ -2813,17 +2961,19 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*AcquireHold)(nil),     // 33: smalti.index.AcquireHold
 	(*RenewHold)(nil),       // 34: smalti.index.RenewHold
 	(*ReleaseHold)(nil),     // 35: smalti.index.ReleaseHold
-	(*NodeReport)(nil),      // 36: smalti.index.NodeReport
-	(*Credential)(nil),      // 37: smalti.index.Credential
-	(*AccessKey)(nil),       // 38: smalti.index.AccessKey
-	(*Settings)(nil),        // 39: smalti.index.Settings
-	(*Content)(nil),         // 40: smalti.index.Content
-	(*Metadata)(nil),        // 41: smalti.index.Metadata
-	(*Pair)(nil),            // 42: smalti.index.Pair
-	(*Checksum)(nil),        // 43: smalti.index.Checksum
-	(*MultipartTarget)(nil), // 44: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 45: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),    // 46: smalti.index.BucketConfig
+	(*LoadRows)(nil),        // 36: smalti.index.LoadRows
+	(*Row)(nil),             // 37: smalti.index.Row
+	(*NodeReport)(nil),      // 38: smalti.index.NodeReport
+	(*Credential)(nil),      // 39: smalti.index.Credential
+	(*AccessKey)(nil),       // 40: smalti.index.AccessKey
+	(*Settings)(nil),        // 41: smalti.index.Settings
+	(*Content)(nil),         // 42: smalti.index.Content
+	(*Metadata)(nil),        // 43: smalti.index.Metadata
+	(*Pair)(nil),            // 44: smalti.index.Pair
+	(*Checksum)(nil),        // 45: smalti.index.Checksum
+	(*MultipartTarget)(nil), // 46: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil), // 47: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),    // 48: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	3,  // 0: smalti.index.Command.batch:type_name -> smalti.index.Batch
@@ -2837,10 +2987,10 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	10, // 8: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
 	12, // 9: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
 	13, // 10: smalti.index.Batch.operations:type_name -> smalti.index.Operation
-	36, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
+	38, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
 	9,  // 12: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
 	11, // 13: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
-	37, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
+	39, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
 	14, // 15: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
 	15, // 16: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
 	17, // 17: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
@@ -2855,38 +3005,40 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	29, // 26: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
 	30, // 27: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
 	31, // 28: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
-	38, // 29: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
+	40, // 29: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
 	32, // 30: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
 	33, // 31: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
 	34, // 32: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
 	35, // 33: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
-	39, // 34: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
-	16, // 35: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	40, // 36: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	41, // 37: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	42, // 38: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	16, // 39: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	41, // 40: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	42, // 41: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	43, // 42: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	16, // 43: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	44, // 44: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	45, // 45: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	21, // 46: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	22, // 47: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	40, // 48: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	22, // 49: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	16, // 50: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	25, // 51: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	43, // 52: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	22, // 53: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	40, // 54: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	46, // 55: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	41, // 34: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
+	36, // 35: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
+	16, // 36: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	42, // 37: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	43, // 38: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	44, // 39: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	16, // 40: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	43, // 41: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	44, // 42: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	45, // 43: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	16, // 44: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	46, // 45: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	47, // 46: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	21, // 47: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	22, // 48: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	42, // 49: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	22, // 50: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	16, // 51: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	25, // 52: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	45, // 53: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	22, // 54: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	42, // 55: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	48, // 56: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	37, // 57: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }
@@ -2928,6 +3080,7 @@ func file_internal_index_schema_commands_proto_init() {
 		(*Operation_RenewHold)(nil),
 		(*Operation_ReleaseHold)(nil),
 		(*Operation_ChangeSettings)(nil),
+		(*Operation_LoadRows)(nil),
 	}
 	file_internal_index_schema_commands_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_index_schema_commands_proto_msgTypes[30].OneofWrappers = []any{}
@@ -2937,7 +3090,7 @@ func file_internal_index_schema_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_commands_proto_rawDesc), len(file_internal_index_schema_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

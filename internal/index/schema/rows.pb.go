@@ -294,8 +294,11 @@ type State struct {
 	HistoryId int64 `protobuf:"varint,10,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The history that was restored, or 0.
 	ParentHistoryId int64 `protobuf:"varint,11,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in the first LoadRows, or 0.
+	LoadId        uint64 `protobuf:"fixed64,20,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	IsLoading     bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -403,6 +406,20 @@ func (x *State) GetParentHistoryId() int64 {
 		return x.ParentHistoryId
 	}
 	return 0
+}
+
+func (x *State) GetLoadId() uint64 {
+	if x != nil {
+		return x.LoadId
+	}
+	return 0
+}
+
+func (x *State) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
 }
 
 type NodeReport struct {
@@ -2199,7 +2216,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\"\x9b\x03\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xd3\x03\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2213,7 +2230,10 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\n" +
 	" \x01(\x03R\thistoryId\x12*\n" +
-	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\"\x8b\x01\n" +
+	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\x12\x17\n" +
+	"\aload_id\x18\x14 \x01(\x06R\x06loadId\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\x15 \x01(\bR\tisLoading\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +

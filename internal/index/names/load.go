@@ -1,0 +1,140 @@
+package names
+
+import (
+	"bytes"
+
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+// StoredObject is an object with the rows that it depends on. Its values do not alias the reader's memory.
+type StoredObject struct {
+	Bucket *schema.Bucket
+	Config *schema.BucketConfig
+	Name   string
+	*schema.Object
+	// Upload and Parts are set if the object has an upload id.
+	Upload *schema.Upload
+	Parts  []*schema.Part
+}
+
+// ListFileIDs returns the files of the object.
+func (o *StoredObject) ListFileIDs() (ids [][]byte) {
+	if len(o.FileId) > 0 {
+		ids = append(ids, o.FileId)
+	}
+	for _, part := range o.Parts {
+		if id := part.Content.GetFileId(); len(id) > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// VisitObjects calls visit with each object whose name has prefix, in each bucket for which isSelected holds.
+func VisitObjects(reader Reader, isSelected func(bucketName string) bool, prefix string, visit func(*StoredObject) error) error {
+	s := newSnapshot(reader)
+	for bucketRow := range s.scanPrefix([]byte{bucketTable}, nil) {
+		bucket := new(schema.Bucket)
+		if !s.decodeRow(bucketRow.key, bucketRow.value, bucket) || !isSelected(bucket.Name) {
+			continue
+		}
+		config := s.readBucketConfig(bucket.Id)
+		for row := range s.scanPrefix(makeObjectKey(bucket.Id, prefix), nil) {
+			object := &StoredObject{Bucket: bucket, Config: config, Name: string(row.key[numberedKeySize:]), Object: new(schema.Object)}
+			if s.decodeRow(row.key, row.value, object.Object) && len(object.UploadId) > 0 {
+				if object.Upload = s.readRequiredUpload(object.UploadId); object.Upload != nil {
+					for _, number := range ListPartNumbers(object.Upload) {
+						object.Parts = append(object.Parts, s.readRequiredPart(object.UploadId, number))
+					}
+				}
+			}
+			if s.err != nil {
+				return s.err
+			} else if err := visit(object); err != nil {
+				return err
+			}
+		}
+	}
+	return s.err
+}
+
+// ExportRows calls visit with the rows of all objects, and then with those of the buckets. They are the input of LoadRows.
+func ExportRows(reader Reader, visit func(*schema.Row) error) (err error) {
+	export := func(key []byte, row message) {
+		if err == nil {
+			exported := &schema.Row{Key: key}
+			if exported.Value, err = row.MarshalVT(); err == nil {
+				err = visit(exported)
+			}
+		}
+	}
+	if err := VisitObjects(reader, func(string) bool { return true }, "", func(object *StoredObject) error {
+		for _, part := range object.Parts {
+			export(makePartKey(object.UploadId, part.Number), part)
+		}
+		if object.Upload != nil {
+			export(makeUploadKey(object.UploadId), object.Upload)
+		}
+		export(makeObjectKey(object.Bucket.Id, object.Name), object.Object)
+		return err
+	}); err != nil {
+		return err
+	}
+	s := newSnapshot(reader)
+	for _, table := range []byte{bucketTable, bucketConfigTable, bucketNameTable} {
+		for row := range s.scanPrefix([]byte{table}, nil) {
+			if err := visit(&schema.Row{Key: bytes.Clone(row.key), Value: bytes.Clone(row.value)}); err != nil {
+				return err
+			}
+		}
+	}
+	return s.err
+}
+
+// isLoadable reports whether ExportRows can return row.
+func isLoadable(row *schema.Row) bool {
+	if len(row.GetKey()) == 0 || !isValidKey(row.Key) {
+		return false
+	}
+	var value message
+	switch row.Key[0] {
+	case bucketTable:
+		value = new(schema.Bucket)
+	case bucketConfigTable:
+		value = new(schema.BucketConfig)
+	case bucketNameTable:
+		value = new(schema.BucketName)
+	case objectTable:
+		value = new(schema.Object)
+	case partTable:
+		value = new(schema.Part)
+	case uploadTable:
+		value = new(schema.Upload)
+	default:
+		return false
+	}
+	return value.UnmarshalVT(row.Value) == nil
+}
+
+func (t *transaction) loadRows(operation *schema.LoadRows) schema.Status {
+	state := t.state
+	switch {
+	case state.LoadId == operation.LoadId && !state.IsLoading:
+		return schema.Status_ALREADY_FINISHED
+	case state.LoadId != operation.LoadId && (state.HistoryId != 0 || state.ParentHistoryId != 0):
+		return schema.Status_ALREADY_EXISTS
+	}
+	for _, row := range operation.Rows {
+		if !isLoadable(row) {
+			return schema.Status_PRECONDITION_FAILED
+		}
+	}
+	if state.LoadId != operation.LoadId {
+		state.LoadId, state.HistoryId, state.LastId = operation.LoadId, state.TimeMs, max(state.LastId, operation.LastId)+restoreIDGap
+	}
+	for _, row := range operation.Rows {
+		t.writeValue(bytes.Clone(row.Key), append([]byte{}, row.Value...))
+	}
+	state.IsLoading = !operation.IsLast
+	return schema.Status_OK
+}
