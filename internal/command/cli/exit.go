@@ -20,7 +20,7 @@ const (
 
 // GetExitCode returns the exit code that reports err.
 func GetExitCode(err error) int {
-	if errors.Is(err, errRefused) {
+	if errors.Is(err, errRefused) || errors.Is(err, errErasureRefused) {
 		return ExitRefused
 	}
 	switch rpc.CodeOf(err) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -58,11 +59,13 @@ Examples:
 
 type volumeRange struct{ first, last uint32 }
 
-// UnmarshalText parses N or N-M.
+// UnmarshalText parses N, N-M, or N- for all ids from N on.
 func (r *volumeRange) UnmarshalText(text []byte) error {
 	firstText, lastText, isRange := strings.Cut(string(text), "-")
 	if !isRange {
 		lastText = firstText
+	} else if strings.TrimSpace(lastText) == "" {
+		lastText = strconv.FormatUint(math.MaxUint32, 10)
 	}
 	first, firstErr := strconv.ParseUint(strings.TrimSpace(firstText), 10, 32)
 	last, lastErr := strconv.ParseUint(strings.TrimSpace(lastText), 10, 32)

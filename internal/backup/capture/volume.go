@@ -1,0 +1,201 @@
+package capture
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+var errReplacedVolume = errors.New("the cluster has given its id to another volume, so its history has diverged; " +
+	`save the files of the backup's volume with "smalti restore" if you need them, and then name the volume in --repair`)
+
+// volumeCopy changes the record of one volume.
+type volumeCopy struct {
+	*rangeCopy
+	id     uint32
+	export *protocol.VolumeExport
+	// previous is nil for a volume that the repository lacks.
+	previous *repository.VolumeSummary
+
+	// mutex guards record.Segments and hasSkippedFiles while segments are written.
+	mutex           sync.Mutex
+	record          *repository.Volume
+	hasSkippedFiles bool
+}
+
+func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
+	v := &volumeCopy{rangeCopy: c, id: id, previous: c.progress.getVolume(id)}
+	if v.export, err = clusterclient.Call(ctx, c.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: id}); err != nil {
+		return err
+	}
+	if err := v.loadRecord(ctx); err != nil || v.record.Description == nil {
+		return err
+	}
+	live := bitmap.Bitmap(v.export.Committed).Subtract(v.export.Deleted)
+	// After a waiver or a rollback, such a key may have other content.
+	removed := v.record.Tombstones.Intersect(live)
+	deletedCount, missingCount := v.recordDeletes(live)
+	if missingCount == 0 {
+		for _, deletion := range v.record.Deletions {
+			if deletion.Generation < v.generation && deletion.TimeMs <= v.run.ErasureTimeMs {
+				removed.AddAll(bitmap.New(deletion.Keys))
+			}
+		}
+	}
+	if err := v.removeFiles(ctx, removed); err != nil {
+		return err
+	}
+	v.pruneDeletions()
+	if err := v.copyFiles(ctx, live.Subtract(v.record.ListStoredKeys())); err != nil {
+		return err
+	}
+	summary, err := c.repository.WriteVolume(ctx, c.generation, v.record)
+	if err != nil {
+		return err
+	}
+	summary.DeletedCount, summary.MissingCount = v.previous.GetDeletedCount()+deletedCount, missingCount
+	summary.IsDropped = v.export.Description == nil && missingCount == 0
+	if missingCount == 0 && !v.hasSkippedFiles {
+		summary.Digest = v.export.Digest
+	}
+	c.progress.addVolume(summary)
+	return nil
+}
+
+// loadRecord sets record to what the repository has, with the cluster's description if there is one.
+func (v *volumeCopy) loadRecord(ctx context.Context) (err error) {
+	description, isRepaired := v.export.Description, slices.Contains(v.RepairedVolumes, v.id)
+	if v.previous != nil {
+		v.record, err = v.repository.ReadVolume(ctx, v.previous)
+		if err == nil && description != nil && !bytes.Equal(description.Secret, v.record.Description.Secret) {
+			err = errReplacedVolume
+		}
+	}
+	switch isUnusable := errors.Is(err, repository.ErrDamaged) || errors.Is(err, errReplacedVolume); {
+	case isUnusable && isRepaired && description == nil:
+		v.progress.addVolume(&repository.VolumeSummary{Volume: v.id, ImportSource: v.previous.ImportSource, IsDropped: true})
+		fallthrough
+	case isUnusable && isRepaired, v.previous == nil:
+		v.record = new(repository.Volume)
+	case err != nil:
+		return addRepairHint(err)
+	}
+	if description != nil {
+		v.record.Description = description
+	}
+	stored := v.record.ListStoredKeys()
+	for _, pending := range v.progress.takeSegments(v.id) {
+		segment, err := repository.DecodeSegment(pending.Segment)
+		if err == nil && bytes.Equal(pending.Secret, v.record.Description.GetSecret()) && !segment.HasAnyKey(stored) {
+			v.record.Segments = append(v.record.Segments, segment)
+			stored.AddAll(segment.Manifest.Keys())
+		}
+	}
+	if !isRepaired {
+		return nil
+	}
+	return v.replaceSegments(ctx, stored, func(ctx context.Context, segment *repository.StoredSegment, _ *repository.SegmentWriter) (*repository.StoredSegment, error) {
+		if err := v.repository.VerifySegment(ctx, segment); !errors.Is(err, repository.ErrDamaged) {
+			return segment, err
+		}
+		return nil, nil
+	})
+}
+
+func addRepairHint(err error) error {
+	if errors.Is(err, repository.ErrDamaged) {
+		return fmt.Errorf("%w; name the volume in --repair", err)
+	}
+	return err
+}
+
+// recordDeletes adds the tombstones of the export. It counts the stored files that they delete before their expiry, and
+// those that the cluster has neither saved nor deleted. The latter stay live until an operator confirms their loss.
+func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (deletedCount, missingCount uint64) {
+	record, wasLive := v.record, v.record.ListLiveKeys()
+	record.Tombstones = record.Tombstones.Subtract(live)
+	record.Tombstones.AddAll(v.export.Deleted)
+	missing := wasLive.Subtract(live).Subtract(record.Tombstones)
+	deleted, now := wasLive.Subtract(live).Subtract(missing), time.UnixMilli(v.export.LatestTimeMs)
+	if v.export.IsDropped {
+		deleted, missing = wasLive, nil
+	}
+	for key := range deleted.Keys() {
+		if !collection.Marks(record.Description.ExpiryMarks).HasExpired(key, now) {
+			deletedCount++
+		}
+	}
+	if v.run.IsConfirmed && v.backup.previous.FindVolume(v.id).GetMissingCount() > 0 {
+		deleted.AddAll(missing)
+		missing = nil
+	}
+	record.Tombstones.AddAll(deleted)
+	record.Deletions = append(record.Deletions, &repository.Deletion{Generation: v.generation, TimeMs: now.UnixMilli(), Keys: slices.Collect(deleted.Keys())})
+	return deletedCount, uint64(missing.Count())
+}
+
+// pruneDeletions leaves the keys that are stored and have a tombstone.
+func (v *volumeCopy) pruneDeletions() {
+	retained := v.record.ListStoredKeys().Intersect(v.record.Tombstones)
+	v.record.Deletions = slices.DeleteFunc(v.record.Deletions, func(deletion *repository.Deletion) bool {
+		deletion.Keys = slices.DeleteFunc(deletion.Keys, func(key uint32) bool { return !retained.Contains(key) })
+		return len(deletion.Keys) == 0
+	})
+}
+
+// removeFiles writes each segment with one of keys again, without those. It reads nothing from the cluster.
+func (v *volumeCopy) removeFiles(ctx context.Context, keys bitmap.Bitmap) error {
+	return addRepairHint(v.replaceSegments(ctx, keys, func(ctx context.Context, segment *repository.StoredSegment, writer *repository.SegmentWriter) (*repository.StoredSegment, error) {
+		writer.Start(v.generation, v.id)
+		err := v.repository.VisitFiles(ctx, segment, segment.Manifest.Keys().Subtract(keys), func(file repository.File) error {
+			return writer.AddFile(ctx, file.Header, file.Content)
+		})
+		if err != nil {
+			return nil, err
+		}
+		return writer.Finish(ctx)
+	}))
+}
+
+// replaceSegments replaces each segment that has one of keys with the result of replace, which may be nil.
+func (v *volumeCopy) replaceSegments(
+	ctx context.Context, keys bitmap.Bitmap, replace func(context.Context, *repository.StoredSegment, *repository.SegmentWriter) (*repository.StoredSegment, error),
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, segment := range v.record.Segments {
+		if segment.HasAnyKey(keys) {
+			v.startWithWriter(ctx, group, func(writer *repository.SegmentWriter) (err error) {
+				v.record.Segments[index], err = replace(ctx, segment, writer)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	v.record.Segments = slices.DeleteFunc(v.record.Segments, func(segment *repository.StoredSegment) bool { return segment == nil })
+	return err
+}
+
+// startWithWriter waits for a writer, and then runs task in group. ctx is that of group.
+func (c *rangeCopy) startWithWriter(ctx context.Context, group *errgroup.Group, task func(*repository.SegmentWriter) error) {
+	select {
+	case writer := <-c.writers:
+		group.Go(func() error {
+			defer func() { c.writers <- writer }()
+			return task(writer)
+		})
+	case <-ctx.Done():
+		group.Go(ctx.Err)
+	}
+}

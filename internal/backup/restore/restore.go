@@ -1,0 +1,198 @@
+// Package restore reads a backup: it fills a new cluster, saves deleted files again in a running one, and verifies the backup.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+)
+
+// Source is one generation of a backup.
+type Source struct {
+	Repository *repository.Repository
+	Manifest   *repository.Manifest
+	// SegmentConcurrency is the number of segments that are read at once. Each takes up to 32 MiB of memory.
+	SegmentConcurrency int
+	Counters           *clusterclient.Counters
+}
+
+// Config describes the restore of a whole backup.
+type Config struct {
+	Source
+	Cluster *client.Client
+	// Volumes is this host's range. The host whose range starts at 1 also restores the name index.
+	Volumes *protocol.VolumeIDRange
+	// ExcludedIDs are restored as deleted.
+	ExcludedIDs []fileid.ID
+	// SkipsDamage gives up the files that the backup cannot supply, or whose volume takes no more.
+	SkipsDamage bool
+	// OnSkip reports what SkipsDamage gives up. Calls are concurrent.
+	OnSkip func(volume uint32, cause error)
+}
+
+type restore struct {
+	Config
+	// now is by the new cluster's clocks.
+	now time.Time
+	// excluded has the keys of ExcludedIDs, and objectFiles the files that the restored index names.
+	excluded, objectFiles names.FileSet
+	// segmentSlots and uploadSlots have an element for each segment and each upload in progress.
+	segmentSlots, uploadSlots chan struct{}
+	failures                  clusterclient.VolumeFailures
+}
+
+// Run restores the volumes of this host. isFinished is false while those of other hosts are still to come. A repetition continues an interrupted Run.
+func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
+	r := &restore{Config: config, objectFiles: names.FileSet{}, segmentSlots: make(chan struct{}, config.SegmentConcurrency), uploadSlots: make(chan struct{}, maxConcurrentUploads)}
+	cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
+	if err != nil {
+		return false, err
+	}
+	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
+		if len(r.ExcludedIDs) > 0 {
+			return false, errors.New(`the restore has already finished; delete the excluded files with "smalti rm", unless it had the same list`)
+		}
+		return true, nil
+	} else if err := r.checkCluster(cluster); err != nil {
+		return false, err
+	}
+	r.now = time.UnixMilli(cluster.EarliestTimeMs)
+	if r.excluded, err = r.resolveIDs(ctx, r.ExcludedIDs); err != nil {
+		return false, fmt.Errorf("find the excluded files: %w", err)
+	}
+	index, err := indexcopy.Connect(ctx, r.Cluster)
+	if err != nil {
+		return false, err
+	}
+	defer index.Close()
+	snapshot, err := indexcopy.OpenSnapshot(ctx, r.Repository, r.Manifest.Index, indexcopy.GetCurrentPoint(r.Manifest.Index))
+	if err != nil {
+		return false, err
+	}
+	defer snapshot.Close()
+	load, err := r.begin(ctx, cluster, index, snapshot)
+	if err != nil {
+		return false, err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	if load != nil && r.Volumes.First == 1 {
+		group.Go(func() error { return load.Finish(groupCtx) })
+	}
+	group.Go(func() error {
+		if err := snapshot.VisitFiles(groupCtx, func(_ *names.StoredObject, id fileid.ID) { r.objectFiles.AddFile(id) }); err != nil {
+			return err
+		}
+		return r.restoreVolumes(groupCtx)
+	})
+	if err := cmp.Or(group.Wait(), r.failures.Join("are incomplete, and their missing files get 503; run the restore again, with --skip-damaged to give those up")); err != nil {
+		return false, err
+	}
+	return r.finish(ctx, index)
+}
+
+func (r *restore) checkCluster(cluster *protocol.ClusterDescription) error {
+	minFirstVolume := uint64(max(r.Manifest.VolumeCeiling, r.Manifest.Cluster.GetNextVolume())) + 1
+	refusal := cluster.RestoreRefusal
+	switch firstVolume := cluster.ImportSettings.GetEndReserved(); {
+	case cluster.RestoreId == r.Manifest.RunId:
+		return nil
+	case refusal == "" && uint64(firstVolume) >= minFirstVolume:
+		return nil
+	case refusal == "":
+		refusal = fmt.Sprintf("its first volume id is %d, and the source may have used all ids up to %d", firstVolume, minFirstVolume-1)
+	}
+	return fmt.Errorf("the cluster cannot take the restore: %s; bootstrap a new one with --first-volume-id %d", refusal, minFirstVolume)
+}
+
+// begin returns nil if the backup has no bucket. Its steps that can be refused come first, and the one that a repetition looks for is last.
+func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescription, index *indexcopy.Index, snapshot *indexcopy.Snapshot) (load *indexcopy.Load, err error) {
+	if snapshot != nil && index == nil {
+		return nil, errors.New("the backup has S3 buckets, so the new cluster needs a name index")
+	} else if snapshot != nil {
+		if load, err = index.BeginLoad(ctx, snapshot, r.Manifest.RunId); err != nil {
+			return nil, err
+		}
+	}
+	if cluster.RestoreId == r.Manifest.RunId {
+		return load, nil
+	}
+	for _, settings := range r.Manifest.Cluster.GetCollections() {
+		if err := r.configureCollection(ctx, cluster, settings); err != nil {
+			return nil, fmt.Errorf("restore the collection %q: %w", settings.Name, err)
+		}
+	}
+	if index != nil {
+		if err := index.CreateAccessKeys(ctx, r.Manifest.Index); err != nil {
+			return nil, err
+		}
+	}
+	return load, r.changeRestore(ctx, &protocol.ChangeRestoreRequest{Action: protocol.ChangeRestoreRequest_BEGIN, ImportSettings: r.Manifest.Cluster.GetImportSettings()})
+}
+
+func (r *restore) configureCollection(ctx context.Context, cluster *protocol.ClusterDescription, settings *protocol.Collection) error {
+	request := &protocol.ConfigureCollectionRequest{
+		Name: settings.Name, TtlSeconds: &settings.TtlSeconds, QuotaBytes: &settings.QuotaBytes, CacheMaxAgeSeconds: settings.CacheMaxAgeSeconds, ReadKey: settings.ReadKey,
+	}
+	switch index := slices.IndexFunc(cluster.Collections, func(existing *protocol.Collection) bool { return existing.Name == settings.Name }); {
+	case index < 0:
+		request.Creates, request.IsPrivate = settings.Name != "", settings.IsPrivate
+	case cluster.Collections[index].IsPrivate != settings.IsPrivate:
+		return errors.New("the cluster has one with this name and another privacy; bootstrap a new cluster")
+	default:
+		request.PreviousReadKey = cluster.Collections[index].ReadKey
+	}
+	_, err := clusterclient.Call(ctx, r.Cluster, protocol.ConfigureCollection, request)
+	return err
+}
+
+func (r *restore) changeRestore(ctx context.Context, request *protocol.ChangeRestoreRequest) error {
+	request.RestoreId = r.Manifest.RunId
+	_, err := clusterclient.Call(ctx, r.Cluster, protocol.ChangeRestore, request)
+	return err
+}
+
+// isRestored is false of a volume that the new cluster may count as dropped.
+func isRestored(summary *repository.VolumeSummary) bool {
+	return summary.LiveCount > 0 || summary.ImportSource != 0 && !summary.IsDropped
+}
+
+// finish ends the restore, if every host has restored its volumes. index may be nil.
+func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinished bool, _ error) {
+	isComplete := map[uint32]bool{}
+	if err := clusterclient.VisitVolumes(ctx, r.Cluster, func(listed *protocol.VolumeDigest) { isComplete[listed.Volume] = !listed.IsBeingRestored }); err != nil {
+		return false, err
+	}
+	for _, summary := range r.Manifest.Volumes {
+		if !isRestored(summary) || isComplete[summary.Volume] {
+			continue
+		}
+		if _, err := r.Repository.ReadVolume(ctx, summary); !r.SkipsDamage || !errors.Is(err, repository.ErrDamaged) {
+			cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
+			return err == nil && cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring, err // Another host may have finished.
+		}
+	}
+	if index != nil {
+		if state, err := index.ReadState(ctx); err != nil || state.IsLoading {
+			return false, err
+		}
+	}
+	source := r.Manifest.Cluster
+	err := r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
+		Action: protocol.ChangeRestoreRequest_FINISH, ImportSettings: source.GetImportSettings(), NextVolume: source.GetNextVolume(),
+		SkippedVolumes: slices.DeleteFunc(slices.Clone(source.GetSkippedVolumes()), func(ids *protocol.VolumeIDRange) bool { return ids.Last >= source.NextVolume }),
+	})
+	return err == nil, err
+}

@@ -1,0 +1,220 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+)
+
+// A new ttl is rounded up to a step, since each distinct one needs volumes of its own.
+const (
+	minTTLStep     = 10 * time.Second
+	ttlStepDivisor = 100
+)
+
+// UndeleteConfig selects deleted files. Each selector adds to the others.
+type UndeleteConfig struct {
+	Source
+	Cluster *client.Client
+	// Since omits the files that a backup before it has found deleted.
+	Since time.Time
+	IDs   []fileid.ID
+	// Collections has internal names.
+	Collections []string
+	// Buckets selects the objects whose names have Prefix.
+	Buckets []string
+	Prefix  string
+	// OnFile reports a saved file with its old and its new id, and OnObject a saved object. Calls are concurrent.
+	OnFile   func(oldID, newID string) error
+	OnObject func(bucket, name string) error
+}
+
+type undelete struct {
+	UndeleteConfig
+	cluster *protocol.ClusterDescription
+	// listed has the files of IDs, and spellings their texts by the ids that this package signs.
+	listed    names.FileSet
+	spellings map[uint64]string
+	// mapParts is the result of indexMaps.
+	mapParts     map[uint32]*repository.VolumeSummary
+	segmentSlots chan struct{}
+	failures     clusterclient.VolumeFailures
+}
+
+// Undelete saves the selected files of the backup that the cluster has deleted, under new ids. It skips the expired ones.
+func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
+	u := &undelete{UndeleteConfig: config, spellings: map[uint64]string{}, mapParts: config.indexMaps(), segmentSlots: make(chan struct{}, config.SegmentConcurrency)}
+	if u.cluster, err = clusterclient.Call(ctx, u.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest)); err != nil {
+		return err
+	} else if u.cluster.IsRestoring {
+		return errors.New(`"smalti restore" has not finished in this cluster`)
+	}
+	for _, name := range u.Collections {
+		if name != "" && !slices.ContainsFunc(u.Manifest.Cluster.GetCollections(), func(settings *protocol.Collection) bool { return settings.Name == name }) {
+			return fmt.Errorf("the backup has no collection %q", name)
+		}
+	}
+	if u.listed, err = u.resolveIDs(ctx, u.IDs); err != nil {
+		return err
+	}
+	for _, id := range u.IDs {
+		u.spellings[protocol.PackFile(id.Volume, id.Key())] = id.String()
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * u.SegmentConcurrency)
+	for _, summary := range u.Manifest.Volumes {
+		if collection.IsReserved(summary.Collection) || u.listed[summary.Volume] == nil && !slices.Contains(u.Collections, summary.Collection) {
+			continue
+		}
+		u.Counters.VolumeCount.Add(1)
+		group.Go(func() error {
+			defer u.Counters.DoneVolumeCount.Add(1)
+			return u.recordDamage(summary.Volume, u.undeleteVolume(groupCtx, summary))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(u.undeleteObjects(ctx), u.failures.Join("are damaged, so some of their files were not saved"))
+}
+
+// recordDamage returns every other error.
+func (u *undelete) recordDamage(volume uint32, err error) error {
+	if errors.Is(err, repository.ErrDamaged) {
+		u.failures.Add(volume, err)
+		return nil
+	}
+	return err
+}
+
+// listDeletedKeys returns the stored files of volume that were deleted after u.Since, or may have been.
+func (u *undelete) listDeletedKeys(ctx context.Context, volume *repository.Volume) (keys bitmap.Bitmap, _ error) {
+	export, err := clusterclient.Call(ctx, u.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume.Description.Id})
+	if err != nil {
+		return nil, err
+	}
+	for _, deletion := range volume.Deletions {
+		if deletion.TimeMs >= u.Since.UnixMilli() {
+			keys.AddAll(bitmap.New(deletion.Keys))
+		}
+	}
+	// The files that a diverged history has lost count as deleted, but not those of a cluster that never had them.
+	if bytes.Equal(export.Description.GetSecret(), volume.Description.Secret) {
+		keys.AddAll(volume.ListLiveKeys())
+		return keys.Subtract(bitmap.Bitmap(export.Committed).Subtract(export.Deleted)), nil
+	} else if export.IsDropped || u.cluster.Position.GetIncarnation() == u.Manifest.Cluster.GetPosition().GetIncarnation() {
+		keys.AddAll(volume.ListLiveKeys())
+	}
+	return keys, nil
+}
+
+func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.VolumeSummary) error {
+	volume, err := u.Repository.ReadVolume(ctx, summary)
+	if err != nil {
+		return err
+	}
+	keys, err := u.listDeletedKeys(ctx, volume)
+	if !slices.Contains(u.Collections, summary.Collection) {
+		keys = keys.Intersect(u.listed[summary.Volume])
+	}
+	if err != nil || keys.Count() == 0 {
+		return err
+	}
+	oldIDs, err := u.listOldIDs(ctx, volume, keys)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, segment := range volume.Segments {
+		if segment.HasAnyKey(keys) {
+			startInSlot(ctx, group, u.segmentSlots, func() error {
+				var uploads errgroup.Group
+				uploads.SetLimit(maxConcurrentUploads/u.SegmentConcurrency + 1)
+				err := u.Repository.VisitFiles(ctx, segment, keys, func(file repository.File) error {
+					if oldID, found := oldIDs[file.Key]; found {
+						uploads.Go(func() error { return u.saveFile(ctx, volume.Description, oldID, file) })
+					}
+					return ctx.Err()
+				})
+				return u.recordDamage(summary.Volume, cmp.Or(uploads.Wait(), err))
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// listOldIDs returns the ids of keys. Maps and superseded files of an import have none.
+func (u *undelete) listOldIDs(ctx context.Context, volume *repository.Volume, keys bitmap.Bitmap) (map[uint32]string, error) {
+	ids, description := map[uint32]string{}, volume.Description
+	if description.Import == nil {
+		signer := volume.NewSigner()
+		for key := range keys.Keys() {
+			ids[key] = cmp.Or(u.spellings[protocol.PackFile(description.Id, key)], signer.Sign(key, 1).String())
+		}
+		return ids, nil
+	}
+	entries, err := u.readMap(ctx, u.mapParts[description.Import.Source])
+	for _, entry := range entries {
+		if part, key := protocol.UnpackFile(entry.File); part == description.Id {
+			ids[key] = fileid.Needle{Volume: description.Import.Source, Key: entry.Key, Cookie: entry.Cookie}.String()
+		}
+	}
+	return ids, err
+}
+
+func (u *undelete) saveFile(ctx context.Context, volume *protocol.VolumeDescription, oldID string, file repository.File) error {
+	name := volume.Class.GetCollection()
+	var current *protocol.Collection
+	if index := slices.IndexFunc(u.cluster.Collections, func(settings *protocol.Collection) bool { return settings.Name == name }); index >= 0 {
+		current = u.cluster.Collections[index]
+	}
+	if volume.Class.GetIsPrivate() && !current.GetIsPrivate() {
+		return fmt.Errorf("file %s is private, but the cluster has no private collection %q", oldID, name)
+	}
+	var ttl time.Duration
+	if expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(file.Key); expires {
+		if ttl = computeTTL(time.Until(time.Unix(expiresAtUnix, 0)), collection.DecodeClass(volume.Class).TTL(), current.GetTtlSeconds()); ttl == 0 {
+			return nil
+		}
+	}
+	info, err := u.Cluster.WithCollection(name).WithTTL(ttl).Upload(ctx, file.Content, getAttributes(file))
+	if err != nil {
+		return fmt.Errorf("save file %s again: %w", oldID, err)
+	}
+	u.Counters.AddFile(file.Size)
+	if err := checkETag(info, file); err != nil {
+		return err
+	}
+	return u.OnFile(oldID, info.ID)
+}
+
+// computeTTL returns the ttl of a file that expires after remaining, or 0 if it has expired. originalTTL is 0 for an imported file.
+func computeTTL(remaining, originalTTL time.Duration, maxSeconds uint32) time.Duration {
+	if remaining <= 0 {
+		return 0
+	}
+	step := minTTLStep
+	for 2*step <= max(originalTTL, remaining)/ttlStepDivisor {
+		step *= 2
+	}
+	ttl := (remaining + step - 1) / step * step
+	if maxSeconds != 0 {
+		return min(ttl, time.Duration(maxSeconds)*time.Second)
+	}
+	return ttl
+}

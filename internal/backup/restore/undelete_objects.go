@@ -1,0 +1,140 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+// maxCachedVolumeCount bounds the records that the files of objects keep in memory.
+const maxCachedVolumeCount = 1024
+
+var errFileErased = errors.New("the backup no longer has its content")
+
+// objectUndelete saves the objects that a backup's index names, and the running one lacks.
+type objectUndelete struct {
+	*undelete
+	writer *indexcopy.ObjectWriter
+	state  *schema.State
+	// bucketIDs has the running index's ids by name.
+	bucketIDs map[string]uint64
+
+	mutex   sync.Mutex
+	volumes map[uint32]*repository.Volume
+}
+
+// undeleteObjects visits the states of the index from the last to the one that was current at u.Since, so the newest version of an object returns.
+func (u *undelete) undeleteObjects(ctx context.Context) error {
+	if len(u.Buckets) == 0 {
+		return nil
+	}
+	index, err := indexcopy.Connect(ctx, u.Cluster)
+	if err != nil || index == nil {
+		return cmp.Or(err, errors.New("the cluster has no name index"))
+	}
+	defer index.Close()
+	o := &objectUndelete{undelete: u, bucketIDs: map[string]uint64{}, volumes: map[uint32]*repository.Volume{}}
+	o.writer = index.NewObjectWriter(o.openFile)
+	if o.state, err = index.ReadState(ctx); err != nil {
+		return err
+	}
+	for _, point := range slices.Backward(u.Manifest.Index.GetPoints()) {
+		if point.SupersededTimeMs == 0 || point.SupersededTimeMs >= u.Since.UnixMilli() {
+			if err := o.undeletePoint(ctx, point); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range u.Buckets {
+		if _, isFound := o.bucketIDs[name]; !isFound {
+			return fmt.Errorf("no backup since that time has an unexpired object with the prefix %q in the bucket %q", u.Prefix, name)
+		}
+	}
+	return nil
+}
+
+func (o *objectUndelete) undeletePoint(ctx context.Context, point *repository.IndexPoint) error {
+	snapshot, err := indexcopy.OpenSnapshot(ctx, o.Repository, o.Manifest.Index, point)
+	if err != nil {
+		return o.recordDamage(0, err)
+	}
+	defer snapshot.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(o.SegmentConcurrency)
+	err = snapshot.VisitObjects(func(name string) bool { return slices.Contains(o.Buckets, name) }, o.Prefix, func(object *names.StoredObject) (err error) {
+		expireTimeMs, _ := names.FindExpiry(object.Config.GetLifecycleRules(), o.state.Settings.GetLifecycleDayMs(), object.Name, object.Object)
+		if expireTimeMs != 0 && expireTimeMs <= o.cluster.EarliestTimeMs {
+			return nil
+		}
+		bucketID := o.bucketIDs[object.Bucket.Name]
+		if bucketID == 0 {
+			if bucketID, err = o.writer.EnsureBucket(ctx, object.Bucket); err != nil {
+				return err
+			}
+			o.bucketIDs[object.Bucket.Name] = bucketID
+		}
+		group.Go(func() error { return o.saveObject(ctx, bucketID, object) })
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+func (o *objectUndelete) saveObject(ctx context.Context, bucketID uint64, object *names.StoredObject) error {
+	isWritten, err := o.writer.WriteObject(ctx, bucketID, object)
+	switch {
+	case errors.Is(err, errFileErased):
+		return nil // Its retention has ended.
+	case err != nil:
+		return o.recordDamage(0, fmt.Errorf("save %q again: %w", object.Bucket.Name+"/"+object.Name, err))
+	case !isWritten:
+		return nil
+	}
+	o.Counters.AddFile(int64(object.Size))
+	return o.OnObject(object.Bucket.Name, object.Name)
+}
+
+func (o *objectUndelete) loadVolume(ctx context.Context, summary *repository.VolumeSummary) (_ *repository.Volume, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.volumes[summary.Volume] == nil {
+		if len(o.volumes) == maxCachedVolumeCount {
+			clear(o.volumes)
+		}
+		o.volumes[summary.Volume], err = o.Repository.ReadVolume(ctx, summary)
+	}
+	return o.volumes[summary.Volume], err
+}
+
+func (o *objectUndelete) openFile(ctx context.Context, id fileid.ID) (content io.Reader, _ error) {
+	summary := o.Manifest.FindVolume(id.Volume)
+	if summary == nil {
+		return nil, errFileErased
+	}
+	volume, err := o.loadVolume(ctx, summary)
+	if err != nil {
+		return nil, err
+	}
+	for _, segment := range volume.Segments {
+		if segment.Manifest.Keys().Contains(id.Key()) && volume.NewSigner().Verify(id) {
+			err := o.Repository.VisitFiles(ctx, segment, bitmap.New([]uint32{id.Key()}), func(file repository.File) error {
+				content = file.Content
+				return nil
+			})
+			return content, err
+		}
+	}
+	return nil, errFileErased
+}

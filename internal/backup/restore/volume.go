@@ -1,0 +1,155 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// maxConcurrentUploads lets small files share the fsyncs of the replicas.
+	maxConcurrentUploads = 512
+	// maxUnavailableVolumeCount ends a restore during an outage.
+	maxUnavailableVolumeCount = 256
+	filesPerDelete            = 1 << 14
+	// overheadBytesPerFile is added to the reservation, which later follows the volume's size.
+	overheadBytesPerFile = 64
+)
+
+func (r *restore) restoreVolumes(ctx context.Context) error {
+	var archives, others []*repository.VolumeSummary
+	for _, summary := range r.Manifest.Volumes {
+		switch {
+		case !isRestored(summary) || !r.Volumes.Contains(summary.GetRangeID()):
+		case summary.IsArchive:
+			archives = append(archives, summary)
+		default:
+			others = append(others, summary)
+		}
+	}
+	r.Counters.VolumeCount.Add(int64(len(archives) + len(others)))
+	// No map is served before the deletes that were recorded for it.
+	if err := cmp.Or(r.restoreEach(ctx, archives), r.failures.Join("have the recorded deletes of imported files, without which the restore does not continue")); err != nil {
+		return err
+	}
+	return r.restoreEach(ctx, others)
+}
+
+func (r *restore) restoreEach(ctx context.Context, summaries []*repository.VolumeSummary) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * r.SegmentConcurrency)
+	for _, summary := range summaries {
+		group.Go(func() error {
+			err := r.skipDamage(summary.Volume, r.restoreVolume(ctx, summary))
+			switch {
+			case err == nil:
+				r.Counters.DoneVolumeCount.Add(1)
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case isDamage(err):
+				r.failures.Add(summary.Volume, err)
+			case !clusterclient.IsUnavailable(err):
+				return fmt.Errorf("volume %d: %w", summary.Volume, err)
+			case r.failures.Add(summary.Volume, err) >= maxUnavailableVolumeCount:
+				return r.failures.Join("have failed, so the restore has stopped; run it again")
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// isDamage reports whether no repetition can restore the files that err concerns.
+func isDamage(err error) bool {
+	return errors.Is(err, repository.ErrDamaged) || rpc.CodeOf(err) == rpc.Sealed || errors.Is(err, client.ErrConflict)
+}
+
+// skipDamage returns err, unless SkipsDamage covers it.
+func (r *restore) skipDamage(volume uint32, err error) error {
+	if r.SkipsDamage && isDamage(err) {
+		r.OnSkip(volume, err)
+		return nil
+	}
+	return err
+}
+
+func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeSummary) error {
+	volume, err := r.Repository.ReadVolume(ctx, summary)
+	if err != nil {
+		return err
+	}
+	export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: summary.Volume})
+	if err != nil {
+		return err
+	}
+	stored := volume.ListStoredKeys()
+	// A key floor of fileid.KeyLimit would keep a restarted replica from taking uploads.
+	nextKey := uint32(fileid.KeyLimit - 1)
+	if stored.Contains(nextKey) {
+		nextKey++
+	}
+	if export.Description == nil {
+		if err := r.createVolume(ctx, summary, volume.Description, nextKey); err != nil {
+			return err
+		}
+	}
+	tombstones := r.listTombstones(volume, stored)
+	var files []uint64
+	for key := range tombstones.Subtract(export.Deleted).Keys() {
+		if key < nextKey {
+			files = append(files, protocol.PackFile(summary.Volume, key))
+		}
+	}
+	for batch := range slices.Chunk(files, filesPerDelete) {
+		if _, err := clusterclient.Call(ctx, r.Cluster, protocol.DeletePartFiles, &protocol.DeleteRequest{Files: batch}); err != nil {
+			return err
+		}
+	}
+	if err := r.uploadFiles(ctx, volume, stored.Subtract(tombstones).Subtract(export.Committed).Subtract(export.Deleted)); err != nil {
+		return err
+	}
+	if export.Description != nil && !export.IsBeingRestored {
+		return nil
+	}
+	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{Action: protocol.ChangeRestoreRequest_SEAL_VOLUME, Volume: &protocol.VolumeDescription{Id: summary.Volume}})
+}
+
+func (r *restore) createVolume(ctx context.Context, summary *repository.VolumeSummary, description *protocol.VolumeDescription, nextKey uint32) error {
+	if state := description.Import; state != nil && !state.IsArchive {
+		state.Revision = 1 // That of the source may count its rebuilds.
+		if summary.IsMapUnsettled {
+			state.MapFile = 0 // The next import copies the volume again.
+		}
+	}
+	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
+		Action: protocol.ChangeRestoreRequest_CREATE_VOLUME, Volume: description, NextKey: nextKey, SizeBytes: summary.LiveBytes + overheadBytesPerFile*summary.LiveCount,
+	})
+}
+
+// listTombstones adds to those of the backup the files that are excluded, have expired, or belong to no object.
+func (r *restore) listTombstones(volume *repository.Volume, stored bitmap.Bitmap) bitmap.Bitmap {
+	description, tombstones := volume.Description, slices.Clone(volume.Tombstones)
+	tombstones.AddAll(r.excluded[description.Id])
+	if description.Class.GetCollection() == protocol.ObjectCollection {
+		tombstones.AddAll(stored.Subtract(r.objectFiles[description.Id]))
+	}
+	for key := range stored.Keys() {
+		if collection.Marks(description.ExpiryMarks).HasExpired(key, r.now) {
+			tombstones.Add(key)
+		}
+	}
+	return tombstones
+}
