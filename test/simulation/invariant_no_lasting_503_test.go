@@ -46,7 +46,7 @@ func (s *simulation) forgetVerifiedFiles() {
 func (s *simulation) resolveUndecidedFile(refusal *answer) {
 	f := refusal.file
 	// A rebuild cannot tell which of competing contents was saved, if the outage preceded the commit mark.
-	mayLackMark := len(f.contents) > 1 && f.savedRound == s.round && s.round.severity == disaster && strings.Contains(refusal.errorText, undecidedText)
+	mayLackMark := f.savedRound == s.round && s.round.severity == disaster && strings.Contains(refusal.errorText, undecidedText) && s.hasDifferingCopies(f)
 	if isNeeded := f.savedContent != nil && !f.mayBeDeleted && !mayLackMark; isNeeded || !strings.Contains(refusal.errorText, "smalti rm") {
 		return
 	}
@@ -73,4 +73,10 @@ func (s *simulation) countVotersWithCopy(f *file) int {
 		}
 	}
 	return len(voters)
+}
+
+// hasDifferingCopies reports whether the disks have two of the contents that were sent to f.
+func (s *simulation) hasDifferingCopies(f *file) bool {
+	copies := s.scanDisks()
+	return len(filterElements(f.contents, func(c *content) bool { return len(copies[c.serial]) > 0 })) > 1
 }
