@@ -93,13 +93,8 @@ func (s deletedContentSearch) addInspections(d *replica.Disk) error {
 		volume := store.ID().Volume
 		s.inspections[volume] = append(s.inspections[volume], func(ctx context.Context) *protocol.DeletedContent { return s.inspectStore(ctx, store) })
 	}
-	s.service.shards.VisitInspections(d, func(volume uint32, inspect func(context.Context) error) {
-		s.inspections[volume] = append(s.inspections[volume], func(ctx context.Context) *protocol.DeletedContent {
-			if err := inspect(ctx); err != nil {
-				return &protocol.DeletedContent{Volume: volume, Obstacle: err.Error()}
-			}
-			return nil
-		})
+	s.service.shards.VisitInspections(d, func(volume uint32, inspect func(context.Context) *protocol.DeletedContent) {
+		s.inspections[volume] = append(s.inspections[volume], inspect)
 	})
 	quarantined, err := d.Quarantine().ListCopies()
 	for _, kept := range quarantined {

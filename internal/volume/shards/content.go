@@ -38,42 +38,64 @@ func (s *Service) AddRemainingContent(content *protocol.RemainingContent, opened
 
 // VisitInspections calls visit with a function for each shard of a disk, which returns nil if the shard has no bytes of deleted files.
 // The volume of a shard whose descriptor is unreadable is 0.
-func (s *Service) VisitInspections(opened *replica.Disk, visit func(volume uint32, inspect func(context.Context) error)) {
+func (s *Service) VisitInspections(opened *replica.Disk, visit func(volume uint32, inspect func(context.Context) *protocol.DeletedContent)) {
+	visitObstacle := func(volume uint32, obstacle string) {
+		visit(volume, func(context.Context) *protocol.DeletedContent {
+			return &protocol.DeletedContent{Volume: volume, Obstacle: obstacle}
+		})
+	}
 	d, err := s.findLoadedDisk(opened)
 	if err != nil {
-		visit(0, func(context.Context) error { return err })
+		visitObstacle(0, err.Error())
 		return
 	}
 	for _, w := range d.listWrites() {
-		visit(w.volume, func(context.Context) error { return fmt.Errorf("shard %s is being written", w.id) })
+		visitObstacle(w.volume, fmt.Sprintf("shard %s is being written", w.id))
 	}
 	for _, id := range d.listShards() {
-		if stored, _ := d.getShard(id); stored.origin == nil {
-			visit(0, func(context.Context) error { return fmt.Errorf("shard %s in %s is corrupt", id, d.Directory()) })
-		} else {
-			visit(stored.origin.volume, func(ctx context.Context) error { return s.findDeletedFiles(ctx, d, id, stored.origin) })
+		stored, _ := d.getShard(id)
+		if stored.origin == nil {
+			visitObstacle(0, fmt.Sprintf("shard %s in %s is corrupt", id, d.Directory()))
+			continue
 		}
+		visit(stored.origin.volume, func(ctx context.Context) *protocol.DeletedContent {
+			content, err := s.findDeletedFiles(ctx, d, id, stored)
+			if err != nil {
+				return &protocol.DeletedContent{Volume: stored.origin.volume, Obstacle: err.Error()}
+			}
+			return content
+		})
 	}
 }
 
-func (s *Service) findDeletedFiles(ctx context.Context, d *disk, id shard.ID, found *origin) error {
+// findDeletedFiles fails if the shard has deleted files, or may have some, and is not of the active stripe, which only a re-encoding replaces.
+func (s *Service) findDeletedFiles(ctx context.Context, d *disk, id shard.ID, stored storedShard) (*protocol.DeletedContent, error) {
+	found := stored.origin
 	states, err := s.session.GetFileStates(ctx, found.volume, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	errNotActive := fmt.Errorf("shard %s is pending, or is not erased yet; the server's log has any cause", id)
 	if states.IsDropped() || !bytes.Equal(states.Volume.Secret, found.secret) {
-		return fmt.Errorf("shard %s is not erased yet; the server's log has any cause", id)
+		return nil, errNotActive
 	}
 	encoded, _, err := d.store.ReadDescriptor(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	descriptor, err := stripeclient.DecodeDescriptor(encoded)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if byteCount := descriptor.SumRecordLengths(states.Deleted); byteCount > 0 {
-		return fmt.Errorf("stripe %s has %d bytes of deleted files until the volume is encoded again, and its shards are erased", id.Stripe, byteCount)
+	switch byteCount, dataCount := descriptor.SumRecordLengths(states.Deleted), int64(descriptor.Code.DataCount); {
+	case byteCount == 0:
+		return nil, nil
+	case !isMember(states.Volume.Stripe, d, id):
+		return nil, errNotActive
+	default:
+		return &protocol.DeletedContent{
+			Volume: found.volume, FirstSegment: found.stripeNumber, LastSegment: found.stripeNumber,
+			SizeBytes: uint64(stored.sizeBytes), GarbageBytes: uint64((byteCount + dataCount - 1) / dataCount),
+		}, nil
 	}
-	return nil
 }
