@@ -50,11 +50,19 @@ type cluster struct {
 	extraCapacityBytes uint64
 	// migrates is metaserver.Config.Migrates of the nodes that start from now on.
 	migrates bool
+	options  options
 	// preassignedIDs are the next results of assign.
 	preassignedIDs []string
 
 	mutex   sync.Mutex
 	servers []*server // The running ones.
+}
+
+// options changes the nodes of a cluster. Each function may be nil.
+type options struct {
+	bootstrap          func(metaserver.Config) error
+	editMetadataConfig func(*metaserver.Config)
+	editServerConfig   func(*volumeserver.Config)
 }
 
 // process is one run of a node.
@@ -81,8 +89,15 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 }
 
 func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap func(metaserver.Config) error, test func(c *cluster, servers []*server)) {
+	simulateWith(t, seed, diskCounts, options{bootstrap: bootstrap}, test)
+}
+
+func simulateWith(t *testing.T, seed uint64, diskCounts []int, options options, test func(c *cluster, servers []*server)) {
+	if options.bootstrap == nil {
+		options.bootstrap = metaserver.Bootstrap
+	}
 	harness.RunBubble(t, seed, func(t *testing.T) {
-		c := &cluster{t: t, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
+		c := &cluster{t: t, options: options, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
 		clientEndpoint := c.network.listen("client:1")
 		c.client = clientEndpoint.NewHTTPClient()
 		pool := rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: clientEndpoint.connect})
@@ -95,7 +110,7 @@ func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap fu
 		c.metadata, c.metadataEndpoints, c.metadataNodes = make([]*metaserver.Server, nodeCount), make([]*endpoint, nodeCount), make([]*metadataNode, nodeCount)
 		for index := range nodeCount {
 			device := newDisk()
-			require.NoError(t, bootstrap(c.configureMetadataNode(index, device)))
+			require.NoError(t, options.bootstrap(c.configureMetadataNode(index, device)))
 			c.startMetadataNode(index, device)
 		}
 		for _, diskCount := range diskCounts {
@@ -148,10 +163,14 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 }
 
 func (c *cluster) configureMetadataNode(index int, device disk) metaserver.Config {
-	return metaserver.Config{
+	config := metaserver.Config{
 		ClusterID: clusterID, FileSystem: device, Directory: "/data", Addresses: c.metadataAddresses, NodeIndex: index, VolumeSizeBytes: 1 << 20,
 		Migrates: c.migrates,
 	}
+	if c.options.editMetadataConfig != nil {
+		c.options.editMetadataConfig(&config)
+	}
+	return config
 }
 
 func (c *cluster) startMetadataNode(index int, device disk) {
@@ -177,10 +196,14 @@ func (c *cluster) newAddress() string {
 func (c *cluster) start(address string, disks ...disk) *server {
 	system, directories := mountDisks(disks)
 	s := &server{mounts: system, process: c.startProcess(address, func(environment node.Environment) (node.Service, error) {
-		return volumeserver.New(volumeserver.Config{
+		config := volumeserver.Config{
 			ClusterID: clusterID, Address: address, MetadataAddresses: c.metadataAddresses,
 			FileSystem: system, Directories: directories, DiskCapacity: 60<<20 + c.extraCapacityBytes,
-		}, environment)
+		}
+		if c.options.editServerConfig != nil {
+			c.options.editServerConfig(&config)
+		}
+		return volumeserver.New(config, environment)
 	})}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
