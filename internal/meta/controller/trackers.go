@@ -113,6 +113,8 @@ type observation struct {
 	stateSince, grantSince time.Time
 	committedCount         uint32
 	commitTime             time.Time
+	uploadingCount         int
+	uploadEndTime          time.Time
 }
 
 func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) scheduler.Ages {
@@ -132,8 +134,21 @@ func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) schedul
 	if !found || observed.committedCount != status.CommittedCount {
 		observed.committedCount, observed.commitTime = status.CommittedCount, now
 	}
+	uploadingCount := 0
+	for index := range status.Statuses {
+		if status.Statuses[index].Uploading {
+			uploadingCount++
+		}
+	}
+	if uploadingCount < observed.uploadingCount {
+		observed.uploadEndTime = now
+	}
+	observed.uploadingCount = uploadingCount
 	a[volume.ID] = observed
-	return scheduler.Ages{State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince), Commit: now.Sub(observed.commitTime)}
+	return scheduler.Ages{
+		State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince), Commit: now.Sub(observed.commitTime),
+		UploadEnd: now.Sub(observed.uploadEndTime), HasUploadEnded: !observed.uploadEndTime.IsZero(),
+	}
 }
 
 // compactionFailures has the time of the last failed compaction of each volume that still has pending work.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -48,4 +49,21 @@ func TestIsolatedServerHasNoAvailableCopy(t *testing.T) {
 	require.NoError(t, s.controllers[0].checkAbsence([]uint32{1}))
 	s.controllers[0].config.IsIsolated = func(server uint32) bool { return server == 2 }
 	require.ErrorContains(t, s.controllers[0].checkAbsence([]uint32{1}), "fewer than two verified copies")
+}
+
+func TestSealWaitsForAnUploadThatARestartedServerHasForgotten(t *testing.T) {
+	s := newSimulation(t, 3)
+	volume := s.fillVolumes(1)[0]
+	s.runFor(time.Second)
+	report := proto.CloneOf(s.replicas[[2]uint32{volume, 1}].reported)
+	report.Uploading = true
+	s.Report(report)
+	s.runFor(3 * assignLifetime)
+	report = proto.CloneOf(report)
+	report.Uploading = false
+	s.Report(report)
+	s.runFor(assignLifetime/2 - roundPeriod)
+	require.Equal(t, metadata.Draining, s.Volume(volume).State)
+	s.runFor(assignLifetime)
+	require.Equal(t, metadata.Sealed, s.Volume(volume).State)
 }

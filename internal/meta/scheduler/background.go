@@ -29,8 +29,9 @@ const (
 type moveSummary struct {
 	receivingDiskCount int
 	meanUtilization    float64
-	// underfilledDisks are the targets of automatic rebalancing.
-	underfilledDisks []*disk
+	// emptyServerDisks are the underfilled disks of the servers that are empty enough to add a copyset.
+	emptyServerDisks   []*disk
+	hasUnderfilledDisk bool
 	// hasOutage is set while a server with replicas is expected to return.
 	hasOutage bool
 	// isSpaceScarce is set if the outstanding repairs would take over half of the available space.
@@ -57,12 +58,21 @@ func (p *Planner) getMoveSummary() *moveSummary {
 	}
 	summary.meanUtilization, summary.isSpaceScarce = float64(settledBytes)/float64(max(capacityBytes, 1)), lostBytes > availableBytes/2
 	for _, d := range p.disks {
-		if d.isEligibleForVolume() && d.getUtilization() < summary.meanUtilization-maxUtilizationGap/2 {
-			summary.underfilledDisks = append(summary.underfilledDisks, d)
+		if !summary.isUnderfilled(d) {
+			continue
+		}
+		summary.hasUnderfilledDisk = true
+		if p.copysets.getServer(d.server.ID).getSettledUtilization() < summary.meanUtilization-maxUtilizationGap {
+			summary.emptyServerDisks = append(summary.emptyServerDisks, d)
 		}
 	}
 	p.moveSummary = summary
 	return summary
+}
+
+// isUnderfilled reports whether d is a target of automatic rebalancing.
+func (s *moveSummary) isUnderfilled(d *disk) bool {
+	return d.getUtilization() < s.meanUtilization-maxUtilizationGap/2 && d.isEligibleForVolume()
 }
 
 func (p *Planner) admitsBackgroundMove() bool {
@@ -162,12 +172,14 @@ func (v *volumePlanner) hasPrimaryCopyset() bool {
 // startFillingMove moves replica to a disk that is much emptier, even once its writable volumes are full.
 func (v *volumePlanner) startFillingMove(replica metadata.ReplicaPlacement) (started bool) {
 	summary, source, sizeBytes := v.getMoveSummary(), v.getDisk(replica), v.getMoveSize()
-	if len(summary.underfilledDisks) == 0 || sizeBytes == 0 {
+	if !summary.hasUnderfilledDisk || sizeBytes == 0 {
 		return false
 	}
 	keepsBound := v.newCopysetFilter(replica, summary.meanUtilization-maxUtilizationGap)
-	return v.startBackgroundMove(replica, summary.underfilledDisks, func(d *disk) bool {
-		return !d.IsStalled && source.getSettledUtilization()-d.getUtilization() > maxUtilizationGap && getGapAfterMove(source, d, sizeBytes) >= 0 && keepsBound(d)
+	// keepsBound accepts no other disk, and the sweep cannot afford to test all of them for each replica.
+	candidates := append(v.listCompletingDisks(v.listPeerDisks(replica), 1), summary.emptyServerDisks...)
+	return v.startBackgroundMove(replica, candidates, func(d *disk) bool {
+		return summary.isUnderfilled(d) && !d.IsStalled && source.getSettledUtilization()-d.getUtilization() > maxUtilizationGap && getGapAfterMove(source, d, sizeBytes) >= 0 && keepsBound(d)
 	})
 }
 

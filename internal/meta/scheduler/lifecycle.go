@@ -26,6 +26,9 @@ type Ages struct {
 	State time.Duration
 	// Commit is the time since the last commit.
 	Commit time.Duration
+	// UploadEnd is the time since a replica last stopped reporting an upload. It is valid if HasUploadEnded is set.
+	UploadEnd      time.Duration
+	HasUploadEnded bool
 	// CompactionGrant is the time since the current grant, or since its replica finished it.
 	CompactionGrant time.Duration
 	// Stalls has, for each replica of ListPendingCopies, the time without progress.
@@ -110,7 +113,7 @@ func (v *volumePlanner) planLifecycle() {
 			v.revisitAfter(remaining)
 		} else if v.awaitsImportedFiles() {
 			v.revisitAfter(maxWritableAge - v.ages.State)
-		} else if v.mayGetCommits() {
+		} else if v.mayGetCommits() || v.mayResumeUpload() {
 			v.revisitAfter(retryDelay)
 		} else {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_SEAL})
@@ -155,6 +158,12 @@ func (p *Planner) MayRepeatUploads(status metadata.VolumeStatus) bool {
 
 func (v *volumePlanner) mayGetCommits() bool {
 	return v.mayHaveUploads() || !v.state.IsVolumeConfirmed(v.VolumeStatus)
+}
+
+// mayResumeUpload reports whether a client may be about to send or announce an upload again, because the one server
+// that knew of it has aborted it or restarted (journal/planned-absence.md).
+func (v *volumePlanner) mayResumeUpload() bool {
+	return v.ages.HasUploadEnded && v.ages.UploadEnd < v.config.AssignLifetime/2
 }
 
 // mayHaveUploads reports whether a seal could fail an upload. Only its coordinator reports an upload, so

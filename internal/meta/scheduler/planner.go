@@ -106,8 +106,12 @@ func readState(
 	p.addDisks(getHealth)
 	p.assessDiskFaults(getFaultAge)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
-	for _, d := range p.disks {
+	// Each placement scans all disks, which is bound by cache misses unless they are contiguous in that order.
+	contiguous := make([]disk, len(p.disks))
+	for index, d := range p.disks {
 		d.jitter = random.Float64() * maxUtilizationJitter
+		contiguous[index] = *d
+		p.disks[index], p.disksByID[d.ID] = &contiguous[index], &contiguous[index]
 	}
 	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
