@@ -20,8 +20,12 @@ var _ = register(&faults, newLastingFault("lasting isolation", func(s *simulatio
 		defer restoreLinks()
 		_ = s.runAdmin(10*time.Second, "drain %s --no-wait", drawElement(s, s.listOtherServers(target)))
 		s.sleep(stallPollInterval)
+		copiedCounts := map[uint32]uint32{}
 		for deadline := harness.GetElapsed() + maxStallReportDelay; harness.GetElapsed() < deadline; s.sleep(stallPollInterval) {
-			volumes := s.listUnreportedStalls(target)
+			volumes, hasAdvanced := s.listUnreportedStalls(target, copiedCounts)
+			if hasAdvanced { // The target copies from a retired replica on its own disks.
+				deadline = harness.GetElapsed() + maxStallReportDelay
+			}
 			files := filterElements(s.listLiveFiles(), func(f *file) bool { return slices.Contains(volumes, f.volume) })
 			if len(files) == 0 {
 				return
@@ -34,18 +38,22 @@ var _ = register(&faults, newLastingFault("lasting isolation", func(s *simulatio
 }))
 
 // listUnreportedStalls returns the volumes whose move to target lacks files, or nil once any is reported as stalled.
-func (s *simulation) listUnreportedStalls(target *machine) (ids []uint32) {
+// copiedCounts has the most files that each of those moves has held, and hasAdvanced is set if one holds more now.
+func (s *simulation) listUnreportedStalls(target *machine, copiedCounts map[uint32]uint32) (ids []uint32, hasAdvanced bool) {
 	volumes, _ := s.listVolumes()
 	for _, volume := range volumes {
 		for _, replica := range volume.Replicas {
 			switch {
 			case replica.Address != target.address:
 			case replica.Stalled:
-				return nil
+				return nil, false
 			case replica.Replaces != 0 && replica.MissingFileCount > 0:
 				ids = append(ids, volume.Id)
+				previousCount, isKnown := copiedCounts[volume.Id]
+				copiedCounts[volume.Id] = max(previousCount, volume.LiveFileCount-min(replica.MissingFileCount, volume.LiveFileCount))
+				hasAdvanced = hasAdvanced || isKnown && copiedCounts[volume.Id] > previousCount
 			}
 		}
 	}
-	return ids
+	return ids, hasAdvanced
 }
