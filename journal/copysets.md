@@ -41,4 +41,21 @@ with background moves withheld. Then 60 servers join, and the moves run. Copies 
 - The margin is thin, and triples per server grow from 8 to 21 in that year. A new server may add twice its budget, since its first triples have no old volumes to take. A second year was not run.
 - Each growth step moved 128,000 to 156,000 replicas.
 - Volumes of earlier releases keep their triples.
-- Planning 512 new volumes on 24,000 disks took 1.3 s, in one run on a shared machine. Three million volumes were not run.
+
+## Planning time
+
+`TestPlanningTimeOfAFullSite`: 2,000 servers, 24,000 disks and 3 million volumes. Each column is one run on a shared machine, at load averages near 70 and 40, so part of the difference is the load.
+A round plans up to 4,096 volumes, and the routine sweep 256.
+
+| Step | First version | Now |
+|---|---|---|
+| Idle round | 65 ms | 51 ms |
+| 512 creations | 2.9 s | 0.5 s |
+| The same, without a zone | 9.3 s | 3.4 s |
+| 4,096 sealed volumes of unevenly filled disks, none of which can move | 3.1 s | 0.7 s |
+| 4,096 volumes without a zone | 62 ms | 67 ms |
+| 3,927 repairs for a lost rack | 6.9 s | 3.6 s |
+| Rebuild of the index, at a start | 4.5 s | 4.8 s |
+
+Each placement scans all disks, and the profile showed cache misses, since the disks were shuffled pointers. They are now contiguous. Rebalancing tested every underfilled disk for every replica;
+it now tests those that complete a copyset, and those of empty servers. The rounds of several seconds remain: they delay the next creations, while the writable volumes take uploads.

@@ -22,6 +22,7 @@ A lock would need its own expiry. The price is that both can be refused.
 | Fault | Found by | Fix |
 |---|---|---|
 | With all but one failure domain in maintenance or down, no volume was created, although the servers ran | Reading | The planner avoids them only while the others can take two replicas |
+| In that state assigns ranked running servers like stopped ones, and the status said that uploads fail | Real processes | Assigns then ignore the maintenance |
 | `ok-to-stop --zone` ignored index nodes and servers without a zone, and counted the copies of isolated servers | Reading | All three count against it |
 | A misspelled zone of one server had an "outage" when that server died, so its repair waited 24 hours | Reading | A zone with under a quarter of another's capacity is repaired as usual, and the status warns |
 | The status said "every file has three copies" of files that were uploaded during the absence | Reading | It says "at least two" |

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -122,10 +123,28 @@ func (c *Controller) setMaintenance(ctx context.Context, request *protocol.Maint
 	return c.describeSelection(ids), c.configure(ctx, command)
 }
 
-// expireMaintenance ends each maintenance whose time is over by the clocks of a majority. The next round repeats whatever fails.
+func (c *Controller) hasUploadQuorumOutsideMaintenance() bool {
+	servers, workingDomains := c.state.Servers(), map[int]bool{}
+	_, domains := scheduler.NumberFailureDomains(c.state, servers)
+	for _, server := range servers {
+		if domain := domains[server.ID]; domain != 0 && c.health.isReachable(server.ID) && !server.IsInMaintenance() {
+			workingDomains[domain] = true
+		}
+	}
+	return replicaset.HasUploadQuorum(len(workingDomains))
+}
+
+// IsDrainedForMaintenance reports whether assigns should avoid the server because of its maintenance. They avoid
+// none while the others cannot save an upload, since they would then rank running servers like stopped ones.
+func (c *Controller) IsDrainedForMaintenance(server uint32) bool {
+	return c.state.Server(server).IsInMaintenance() && !c.health.isMaintenanceIgnored.Load()
+}
+
+// expireMaintenance updates isMaintenanceIgnored, and ends each maintenance whose time is over by the clocks of a majority.
+// The next round repeats whatever fails.
 func (c *Controller) expireMaintenance(ctx context.Context) {
 	servers := slices.DeleteFunc(slices.Clone(c.state.Servers()), func(server *metadata.Server) bool { return !server.IsInMaintenance() })
-	if len(servers) == 0 {
+	if c.health.isMaintenanceIgnored.Store(len(servers) > 0 && !c.hasUploadQuorumOutsideMaintenance()); len(servers) == 0 {
 		return
 	}
 	bounds, err := c.config.ReadClock(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -22,6 +23,8 @@ type healthTracker struct {
 	isReachable func(server uint32) bool
 	gracePeriod time.Duration
 	zones       zoneTracker
+	// isMaintenanceIgnored is set while too few servers outside maintenance are reachable for an upload.
+	isMaintenanceIgnored atomic.Bool
 
 	mutex    sync.Mutex
 	now      time.Time

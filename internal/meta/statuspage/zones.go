@@ -10,7 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
-const zoneRemedy = `set --zone, and run "smalti admin finalize" after an upgrade`
+const zoneRemedy = "set --zone, and run smalti admin finalize after an upgrade"
 
 // quorumMember is a metadata or index node. Its zone is empty if it has none, or did not answer.
 type quorumMember struct {
