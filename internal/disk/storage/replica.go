@@ -45,6 +45,15 @@ type ReplicaStore struct {
 
 	mutex  sync.RWMutex
 	closed bool
+	recordLog
+
+	keyEntries
+
+	checkpointSchedule
+}
+
+// recordLog is the extent of the log. ReplicaStore.mutex guards it.
+type recordLog struct {
 	// segments are in increasing order. Records are appended to the last one.
 	segments []*segment
 	tail     location
@@ -57,7 +66,10 @@ type ReplicaStore struct {
 	writers map[*Writer]struct{} // those that have written a chunk
 	// uploadingBytes is the space of those writers' chunks.
 	uploadingBytes int64
+}
 
+// keyEntries has what each key holds. ReplicaStore.mutex guards it.
+type keyEntries struct {
 	// A key's entry is in recentEntries, else in checkpointEntries while a
 	// checkpoint writes those, else in the index.
 	recentEntries     map[uint32]entry
@@ -65,7 +77,10 @@ type ReplicaStore struct {
 	index             *index // replaced under filesMutex too
 	totals            totals
 	deferred          deferredTombstones
+}
 
+// checkpointSchedule decides when the next checkpoint runs. ReplicaStore.mutex guards it.
+type checkpointSchedule struct {
 	bytesSinceCheckpoint int64
 	checkpointTimer      *time.Timer // nil unless a checkpoint is scheduled
 	checkpointIsDue      bool

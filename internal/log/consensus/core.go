@@ -11,14 +11,8 @@ import (
 
 // Core is one node's state. It is not safe for concurrent use.
 type Core struct {
-	self     NodeID
-	process  ProcessID
-	window   Slot
-	stride   Slot // the node count
-	majority int
-	limits   limits
-	timing   timing
-	random   *rand.Rand
+	parameters
+	random *rand.Rand
 
 	now        time.Duration
 	phase      Phase
@@ -26,15 +20,7 @@ type Core struct {
 	disks      []DiskVersion // newest known version of each node's disk
 	lanes      []*lane
 
-	// truncated ≤ applied ≤ frontier.
-	truncated Slot // slots at or below it are only in the snapshot
-	applied   Slot // end of the chosen prefix that has been output
-	frontier  Slot // highest slot in use anywhere; every lane must reach it
-	awaited   Slot // highest slot that some node needs in the chosen prefix at once
-
-	advanceTarget  Slot          // see AdvanceTo
-	frontierJumpAt time.Duration // when the frontier last moved by a large step
-	frontierMarks  []frontierMark
+	logPositions
 
 	proposals        []Slot        // own batches without an outcome, ascending
 	unappliedOrdered []ChosenBatch // output as chosen and not yet as ordered, ascending
@@ -53,6 +39,30 @@ type Core struct {
 	outboxes []outbox // by destination, this node included
 	output   Output
 	counters Counters
+}
+
+// parameters are constant for the life of a Core.
+type parameters struct {
+	self     NodeID
+	process  ProcessID
+	window   Slot
+	stride   Slot // the node count
+	majority int
+	limits   limits
+	timing   timing
+}
+
+// logPositions has the slots that bound the log.
+type logPositions struct {
+	// truncated ≤ applied ≤ frontier.
+	truncated Slot // slots at or below it are only in the snapshot
+	applied   Slot // end of the chosen prefix that has been output
+	frontier  Slot // highest slot in use anywhere; every lane must reach it
+	awaited   Slot // highest slot that some node needs in the chosen prefix at once
+
+	advanceTarget  Slot          // see AdvanceTo
+	frontierJumpAt time.Duration // when the frontier last moved by a large step
+	frontierMarks  []frontierMark
 }
 
 // lane is one Multi-Paxos log.
@@ -92,16 +102,18 @@ func New(config Config) (*Core, error) {
 	random := rand.New(rand.NewPCG(
 		binary.LittleEndian.Uint64(config.Process[:8]), binary.LittleEndian.Uint64(config.Process[8:])))
 	c := &Core{
-		self:          config.Self,
-		process:       config.Process,
-		window:        config.Window,
-		stride:        Slot(config.NodeCount),
-		majority:      config.NodeCount/2 + 1,
-		limits:        defaultLimits,
-		timing:        newTiming(config.RevocationTimeout),
+		parameters: parameters{
+			self:     config.Self,
+			process:  config.Process,
+			window:   config.Window,
+			stride:   Slot(config.NodeCount),
+			majority: config.NodeCount/2 + 1,
+			limits:   defaultLimits,
+			timing:   newTiming(config.RevocationTimeout),
+		},
 		random:        random,
 		disks:         make([]DiskVersion, config.NodeCount),
-		applied:       config.SnapshotIndex,
+		logPositions:  logPositions{applied: config.SnapshotIndex},
 		probes:        probeState{nonce: random.Uint64(), reports: make([]report, config.NodeCount)},
 		lastRequestID: random.Uint64() >> 1,
 		outboxes:      make([]outbox, config.NodeCount),

@@ -66,6 +66,19 @@ type contents struct {
 	loss             atomic.Pointer[LossRecord]
 	backup           atomic.Pointer[protocol.BackupRecord]
 
+	volumeIndexes
+	groups groupIndex
+
+	// Only the goroutine that applies commands uses the remaining fields.
+	nextServer  uint32
+	serverIndex serverIndex
+	withdrawals []*Withdrawal // in order of final slot
+	pendingCapture
+	prefetchSum uint64 // keeps the compiler from removing loads
+}
+
+// volumeIndexes are derived from the volumes, and are in no snapshot.
+type volumeIndexes struct {
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
 
@@ -75,17 +88,14 @@ type contents struct {
 	busy            idSet
 	unsettled       unsettledIndex
 	serverVolumes   map[uint32]idSet
-	groups          groupIndex
+}
 
-	// Only the goroutine that applies commands uses the remaining fields.
-	nextServer  uint32
-	serverIndex serverIndex
-	withdrawals []*Withdrawal // in order of final slot
+// pendingCapture has what the next snapshot must write.
+type pendingCapture struct {
 	// dirtyVolumes is the next capture, kept up to date so that taking it visits no volume.
 	dirtyVolumes  []capturedVolume
 	captureNumber uint32
 	dirtyServers  []*serverEntry
-	prefetchSum   uint64 // keeps the compiler from removing loads
 }
 
 type serverEntry struct {
@@ -103,8 +113,8 @@ func New(window uint64) *State {
 }
 
 func newContents() *contents {
-	c := &contents{nextServer: 1, captureNumber: 1, serverIndex: newServerIndex(), serverVolumes: make(map[uint32]idSet)}
-	c.writableByClass = make(map[collection.Class]idSet)
+	c := &contents{nextServer: 1, pendingCapture: pendingCapture{captureNumber: 1}, serverIndex: newServerIndex()}
+	c.writableByClass, c.serverVolumes = make(map[collection.Class]idSet), make(map[uint32]idSet)
 	c.groups = newGroupIndex()
 	c.nextVolume.Store(1)
 	c.settings.Store(new(Settings))
