@@ -55,7 +55,7 @@ var fixedBugs = []fixedBug{
 		insertAfter("meta/recovery/identity.go", "case selected.absentCount == len(selected.members)", "&& !HAS_BUG"),
 		insertAfter("volume/reclaim/orphaned.go", "addFormerVolumes(d *replica.Disk, stores map[uint32][]*storage.ReplicaStore) {", "if HAS_BUG { return }")),
 	newBug("finalize-precedes-catalogs",
-		insertAfter("meta/metaserver/catalogs.go", "requiredCount int) error {", "if HAS_BUG { return nil }")),
+		insertAfter("meta/metaserver/catalogs.go", "requiresDisk bool) error {", "if HAS_BUG { return nil }")),
 	newBug("delete-truncates-download",
 		insertAfter("volume/replica/open_files.go", "isOpen = file.openCount > 0", "&& !HAS_BUG"),
 		insertAfter("volume/replica/open_files.go", "HasOpenFiles(store *storage.ReplicaStore) bool {", "if HAS_BUG { return false }"),
