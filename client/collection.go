@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -120,9 +121,10 @@ func (c *Client) IssueReadToken(ctx context.Context, id string, lifetime time.Du
 	if err != nil || lifetimeSeconds == 0 {
 		return "", exportError("issue a read token", rpc.Errorf(rpc.InvalidArgument, "lifetime %v is not between 1s and 136 years", lifetime))
 	}
+	request := &protocol.IssueReadTokenRequest{FileId: id, LifetimeSeconds: lifetimeSeconds, ForwardedToken: auth.GetForwardedToken(ctx)}
 	var response *protocol.IssueReadTokenResponse
 	err = c.RetryCall(ctx, func() (err error) {
-		response, err = protocol.IssueReadToken.CallAny(ctx, c.metadata, &protocol.IssueReadTokenRequest{FileId: id, LifetimeSeconds: lifetimeSeconds})
+		response, err = protocol.IssueReadToken.CallAny(ctx, c.metadata, request)
 		return err
 	})
 	return response.GetToken(), exportError("issue a read token for "+id, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -36,8 +37,10 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 }
 
 func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
+	request := c.encodeID(id)
+	request.ForwardedToken = auth.GetForwardedToken(ctx)
 	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
-		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, c.encodeID(id))
+		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, request)
 		size = int64(response.GetSize())
 		return err
 	})

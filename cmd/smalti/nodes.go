@@ -218,7 +218,7 @@ func runNode(ctx context.Context, nodeConfig *node.Config, newService func(node.
 	logger, flushLog := nodeConfig.NewLogger()
 	defer flushLog()
 	for {
-		process := &node.Node{Config: nodeConfig, Logger: logger, NewService: newService, Reload: reload}
+		process := &node.Node{Config: nodeConfig, Logger: logger, NewService: newService, Reload: reload, AuditOutput: os.Stderr}
 		if err := process.Run(ctx); err == nil {
 			return nil
 		} else if !errors.Is(err, node.ErrRestart) {

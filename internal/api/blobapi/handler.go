@@ -69,7 +69,8 @@ func (h *Handler) runOperation(w http.ResponseWriter, r *http.Request, serve ope
 }
 
 func (h *Handler) serveDelete(w http.ResponseWriter, r fileRequest) (int64, error) {
-	if err := h.Backend.AuthorizeDelete(r.Request, r.id); err != nil {
+	ctx, err := h.Backend.AuthorizeDelete(r.Request, r.id)
+	if err != nil {
 		return 0, err
 	}
 	if isMet, err := h.checkConditions(r); err != nil {
@@ -78,7 +79,7 @@ func (h *Handler) serveDelete(w http.ResponseWriter, r fileRequest) (int64, erro
 		httpapi.WriteErrorStatus(w, http.StatusPreconditionFailed, "the file fails If-Match, If-None-Match or If-Unmodified-Since, and was not deleted")
 		return 0, nil
 	}
-	size, err := h.Backend.DeleteFile(r.Context(), r.id)
+	size, err := h.Backend.DeleteFile(ctx, r.id)
 	if err == nil {
 		httpapi.WriteJSON(w, r.Request, http.StatusAccepted, map[string]int64{"size": size})
 	}

@@ -41,8 +41,13 @@ type authorizer struct {
 	port       string
 	ownToken   atomic.Pointer[string]
 
-	mutex         sync.RWMutex
-	verifiedUntil map[verification]time.Time
+	mutex    sync.RWMutex
+	verified map[verification]verifiedCaller
+}
+
+type verifiedCaller struct {
+	rpc.Caller
+	expiresAt time.Time
 }
 
 type verification struct {
@@ -53,60 +58,94 @@ type verification struct {
 func newAuthorizer(config Config, store *client.Client) *authorizer {
 	a := &authorizer{
 		metadata: store.MetadataNodes(), retry: store.RetryCall,
-		isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verifiedUntil: map[verification]time.Time{},
+		isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verified: map[verification]verifiedCaller{},
 	}
 	_, a.port, _ = net.SplitHostPort(config.Address) // The gateway listens on it.
 	a.ownToken.Store(&config.Client.Token)
 	return a
 }
 
-// Authorize implements node.Authorizer. If a request has a token, only that token authorizes it.
+// Authorize implements node.Authorizer. It refuses a token that is limited to collections, as auth.Authority does.
 func (a *authorizer) Authorize(r *http.Request, scope auth.Scope) error {
+	caller, err := a.identifyCaller(r, scope)
+	if err != nil {
+		return err
+	}
+	return auth.CheckUnlimited(caller, scope)
+}
+
+// authorizeAssign returns nil if the request may assign ids in the collection.
+func (a *authorizer) authorizeAssign(r *http.Request, collectionName string) error {
+	caller, err := a.identifyCaller(r, auth.ScopeAssign)
+	if err != nil {
+		return err
+	}
+	return caller.CheckCollection(collectionName)
+}
+
+// identifyCaller returns a zero Caller for one who uses the gateway's own token, whose
+// limits the cluster enforces. If a request has a token, only that token authorizes it.
+func (a *authorizer) identifyCaller(r *http.Request, scope auth.Scope) (caller rpc.Caller, _ error) {
 	if !a.isSecured {
-		return nil
+		return caller, nil
 	}
 	token := auth.GetToken(r)
 	isVerifiedOnUse := scope == auth.ScopeAssign || scope == auth.ScopeAPI
 	if token == "" {
 		if err := a.checkLocal(r); err != nil || isVerifiedOnUse {
-			return err
+			return caller, err
 		}
 		if err := auth.CheckStatedScope(*a.ownToken.Load(), scope); err != nil {
-			return fmt.Errorf("the request has no token, and the gateway's own (--token-file) does not permit it: %w", err)
+			return caller, fmt.Errorf("the request has no token, and the gateway's own (--token-file) does not permit it: %w", err)
 		}
-		return nil
+		return caller, nil
 	}
-	if isVerifiedOnUse && subtle.ConstantTimeCompare([]byte(token), []byte(*a.ownToken.Load())) == 1 {
-		return nil
+	if isVerifiedOnUse && a.isOwnToken(token) {
+		return caller, nil
 	}
 	return a.verifyToken(r.Context(), verification{token, scope})
 }
 
-// AuthorizeDelete implements blobapi.Backend.
-func (a *authorizer) AuthorizeDelete(r *http.Request, _ fileid.ID) error {
-	return a.Authorize(r, auth.ScopeAPI)
+func (a *authorizer) isOwnToken(token string) bool {
+	return subtle.ConstantTimeCompare([]byte(token), []byte(*a.ownToken.Load())) == 1
 }
 
-func (a *authorizer) verifyToken(ctx context.Context, key verification) error {
+// forwardCaller authorizes a request that needs an api token for one file. The node that knows
+// the file's collection enforces the caller's limits, with the token in the returned context.
+func (a *authorizer) forwardCaller(r *http.Request) (context.Context, error) {
+	_, err := a.identifyCaller(r, auth.ScopeAPI)
+	if token := auth.GetToken(r); a.isSecured && !a.isOwnToken(token) {
+		return auth.WithForwardedToken(r.Context(), token), err
+	}
+	return r.Context(), err
+}
+
+// AuthorizeDelete implements blobapi.Backend.
+func (a *authorizer) AuthorizeDelete(r *http.Request, _ fileid.ID) (context.Context, error) {
+	return a.forwardCaller(r)
+}
+
+func (a *authorizer) verifyToken(ctx context.Context, key verification) (rpc.Caller, error) {
 	a.mutex.RLock()
-	expiry := a.verifiedUntil[key]
+	cached := a.verified[key]
 	a.mutex.RUnlock()
 	now := time.Now()
-	if now.Before(expiry) {
-		return nil
+	if now.Before(cached.expiresAt) {
+		return cached.Caller, nil
 	}
-	response, err := callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope)})
+	response, err := callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope), EnforcesCollections: true})
 	if err != nil {
-		return err
+		return rpc.Caller{}, err
 	}
 	key.token = strings.Clone(key.token) // It is a substring of the request's headers.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.verifiedUntil) >= maxVerificationCount {
-		clear(a.verifiedUntil)
+	if len(a.verified) >= maxVerificationCount {
+		clear(a.verified)
 	}
-	a.verifiedUntil[key] = now.Add(min(verificationLifetime, time.Duration(response.RemainingMilliseconds)*time.Millisecond))
-	return nil
+	caller := rpc.Caller{Name: response.CallerName, Collections: response.Collections}
+	a.verified[key] = verifiedCaller{caller, now.Add(min(verificationLifetime, time.Duration(response.RemainingMilliseconds)*time.Millisecond))}
+	return caller, nil
 }
 
 func callMetadata[Request, Response any](
@@ -198,7 +237,7 @@ func findRemoteEvidence(r *http.Request, ownPort string) string {
 
 // attributeRefusal distinguishes a refusal of the gateway's token from one of the caller's.
 func attributeRefusal(err error) error {
-	if code := rpc.CodeOf(err); code == rpc.Unauthenticated || code == rpc.PermissionDenied {
+	if code := rpc.CodeOf(err); code == rpc.Unauthenticated || code == rpc.PermissionDenied && !strings.Contains(err.Error(), rpc.CollectionLimitMarker) {
 		return fmt.Errorf("the cluster refused the gateway's own token (--token-file): %w", err)
 	}
 	return err

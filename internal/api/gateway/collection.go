@@ -9,7 +9,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
 func selectClass(store *client.Client, class httpapi.ClassParameters) *client.Client {
@@ -29,9 +28,10 @@ func (s *Server) checkAssignedClass(ctx context.Context, upload *blobapi.Upload)
 
 // IssueReadToken implements httpapi.Locator.
 func (s *Server) IssueReadToken(r *http.Request, id string, lifetimeSeconds uint32) (string, error) {
-	if err := s.Authorize(r, auth.ScopeAPI); err != nil {
+	ctx, err := s.forwardCaller(r)
+	if err != nil {
 		return "", err
 	}
-	token, err := s.client.IssueReadToken(r.Context(), id, time.Duration(lifetimeSeconds)*time.Second)
+	token, err := s.client.IssueReadToken(ctx, id, time.Duration(lifetimeSeconds)*time.Second)
 	return token, attributeRefusal(err)
 }

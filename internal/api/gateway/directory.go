@@ -35,11 +35,15 @@ func (s *Server) serveAssign(w http.ResponseWriter, r *http.Request) error {
 	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodPost) {
 		return nil
 	}
-	if err := s.Authorize(r, auth.ScopeAssign); err != nil {
+	caller, err := s.identifyCaller(r, auth.ScopeAssign)
+	if err != nil {
 		return err
 	}
 	parameters, err := httpapi.ParseAssign(r)
 	if err != nil {
+		return err
+	}
+	if err := caller.CheckCollection(parameters.Collection); err != nil {
 		return err
 	}
 	assignment, err := selectClass(s.client, parameters.ClassParameters).AssignWithOptions(r.Context(), client.AssignOptions{

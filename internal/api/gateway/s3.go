@@ -19,7 +19,7 @@ func (s *Server) AddS3(domains []string, environment node.Environment) *S3Server
 	return &S3Server{Server: s, handler: s3.NewHandler(s3.Config{
 		Config: objects.Config{
 			Index: s.index, Files: content.NewStore(s.client.WithCollection(protocol.ObjectCollection), s.index),
-			UploadBuffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout,
+			UploadBuffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout, Audit: environment.Audit,
 		},
 		ReadBuffers: s.readBuffers, Domains: domains, Logger: environment.Logger, Metrics: environment.Metrics,
 	})}

@@ -68,7 +68,8 @@ func (s *submitService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // SubmitFile implements blobapi.Submitter.
 func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
-	if err := s.authority.Authorize(upload.Request, auth.ScopeAssign); err != nil {
+	identity, err := s.authority.IdentifyToken(auth.GetToken(upload.Request), auth.ScopeAssign)
+	if err := cmp.Or(err, identity.CheckCollection(upload.Class.Collection)); err != nil {
 		return info, "", err
 	}
 	if s.checkOwnMajority != nil {
@@ -120,12 +121,20 @@ func (s *submitService) getClient() (_ *client.Client, err error) {
 	if s.client == nil {
 		s.config.QueueTimeout = queueTimeout
 		// All configured nodes may have been replaced since the process started.
-		if member, isLister := s.Service.(interface{ ListMetadataAddresses() []string }); isLister {
-			s.config.Addresses = member.ListMetadataAddresses()
+		if addresses := s.ListMetadataAddresses(); addresses != nil {
+			s.config.Addresses = addresses
 		}
 		s.client, err = client.New(s.config)
 	}
 	return s.client, err
+}
+
+// ListMetadataAddresses implements node.MetadataLister.
+func (s *submitService) ListMetadataAddresses() []string {
+	if lister, isLister := s.Service.(node.MetadataLister); isLister {
+		return lister.ListMetadataAddresses()
+	}
+	return nil
 }
 
 func (s *submitService) Run(ctx context.Context) error {

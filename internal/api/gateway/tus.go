@@ -17,7 +17,7 @@ import (
 func (s *Server) newTusHandler(environment node.Environment) (*tus.Handler, error) {
 	return tus.NewHandler(tus.Config{
 		Client: s.client, Index: s.index, Buffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout,
-		AuthorizeCreation: s.authorizeCreation, Metrics: environment.Metrics,
+		AuthorizeCreation: s.authorizeCreation, Metrics: environment.Metrics, Audit: environment.Audit,
 	})
 }
 
@@ -32,7 +32,7 @@ func (s *Server) authorizeCreation(r *http.Request, requested httpapi.ClassParam
 		permission.TokenUse = &schema.TokenUse{TokenId: uint64(keys.Volume)<<32 | uint64(keys.FirstKey), MaxCount: keys.Count}
 		permission.Class, err = s.findTokenClass(r, token, keys, requested)
 	} else {
-		err = s.Authorize(r, auth.ScopeAssign)
+		err = s.authorizeAssign(r, requested.Collection)
 	}
 	if err != nil {
 		return permission, err

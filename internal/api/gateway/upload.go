@@ -90,7 +90,7 @@ func (a *authorizer) extendBufferingTime(bufferingTime time.Duration, expiry tim
 
 // SubmitFile implements blobapi.Submitter.
 func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
-	if err = s.Authorize(upload.Request, auth.ScopeAssign); err != nil {
+	if err = s.authorizeAssign(upload.Request, upload.Class.Collection); err != nil {
 		return info, "", err
 	}
 	info, err = s.uploader.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {

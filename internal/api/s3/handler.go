@@ -101,6 +101,7 @@ func (r *request) serveOperation() error {
 	if err := cmp.Or(err, checkHeaderSupport(r.Header)); err != nil {
 		return err
 	}
+	r.session.RemoteAddress = r.RemoteAddr
 	return route.serve(r)
 }
 

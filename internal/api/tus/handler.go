@@ -23,6 +23,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 const (
@@ -45,6 +46,8 @@ type Config struct {
 	// AuthorizeCreation returns what the request's token permits. requested is the class that the request names.
 	AuthorizeCreation func(r *http.Request, requested httpapi.ClassParameters) (Permission, error)
 	Metrics           prometheus.Registerer
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 // Handler is safe for concurrent use.

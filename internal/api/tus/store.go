@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 const (
@@ -155,6 +157,12 @@ func (u *upload) GetReader(context.Context) (io.ReadCloser, error) {
 
 // Terminate leaves the file of a finished upload.
 func (u *upload) Terminate(ctx context.Context) error {
+	// The URL is the only credential, so the record has only its start.
+	caller := rpc.Caller{Name: "upload-url", Address: u.exchange.request.RemoteAddr}
+	event := audit.Event{Action: "TerminateUpload", Details: map[string]string{"uploadIdPrefix": fmt.Sprintf("%.4x", u.row.Id)}}
+	if err := u.store.Audit.Record(rpc.WithCredential(ctx, caller), event); err != nil {
+		return u.exchange.recordError(err)
+	}
 	abort := &schema.AbortUpload{Upload: &schema.UploadRef{Id: u.row.Id}}
 	result, err := u.store.applyOperation(ctx, &schema.Operation{Kind: &schema.Operation_AbortUpload{AbortUpload: abort}})
 	if u.exchange.upload = nil; err == nil {

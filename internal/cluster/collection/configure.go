@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,7 @@ func (s *Set) Configure(request *protocol.ConfigureCollectionRequest) (*protocol
 	}
 	previous, err := s.LookUp(name)
 	next := &protocol.Collection{Name: name, IsPrivate: request.GetIsPrivate(), ReadKey: cmp.Or(previous.GetReadKey(), request.GetReadKey())}
+	next.NamedTokens = slices.Clone(previous.GetNamedTokens())
 	if !request.GetCreates() {
 		if err != nil {
 			return nil, err
@@ -43,6 +45,9 @@ func (s *Set) Configure(request *protocol.ConfigureCollectionRequest) (*protocol
 	}
 	applyOptionalSettings(next, request)
 	next.Revision = previous.GetRevision()
+	if err := s.changeNamedTokens(next, request.GetTokenChange()); err != nil {
+		return nil, err
+	}
 	switch {
 	case request.GetCreates() && previous != nil && !proto.Equal(previous, next):
 		return nil, fmt.Errorf("collection %q already exists, with other settings", FormatName(name))

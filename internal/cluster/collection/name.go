@@ -14,6 +14,8 @@ import (
 // DefaultName is what users call the default collection. In messages and records, its name is empty.
 const DefaultName = "default"
 
+const nameRule = `up to 63 letters, digits, "_", "." and "-", with neither "." nor "-" first`
+
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,62}$`)
 
 // ParseName returns the internal form of a name that a user typed. It refuses the names of reserved collections.
@@ -23,7 +25,7 @@ func ParseName(text string) (string, error) {
 		return "", nil
 	}
 	if !namePattern.MatchString(name) {
-		return "", fmt.Errorf("collection name %.80q is invalid: expected up to 63 letters, digits, \"_\", \".\" and \"-\", with neither \".\" nor \"-\" first", text)
+		return "", fmt.Errorf("collection name %.80q is invalid: expected %s", text, nameRule)
 	}
 	return name, nil
 }

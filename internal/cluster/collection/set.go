@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -32,11 +30,18 @@ func (s *Set) Merge(updates ...*protocol.Collection) *Set {
 				merged.byName, merged.revision = maps.Clone(s.byName), s.revision
 			}
 		}
-		stored := proto.CloneOf(update)
-		stored.Name, stored.ReadKey = strings.Clone(update.Name), strings.Clone(update.ReadKey)
+		stored := copySettings(update)
 		merged.byName[stored.Name], merged.revision = stored, max(merged.revision, stored.Revision)
 	}
 	return merged
+}
+
+// copySettings also copies the strings, which in a decoded message refer to its buffer.
+func copySettings(settings *protocol.Collection) *protocol.Collection {
+	encoded, _ := settings.MarshalVT() // Neither step fails for a message without required fields.
+	copied := new(protocol.Collection)
+	_ = copied.UnmarshalVT(encoded)
+	return copied
 }
 
 // Get returns nil unless the collection was configured.

@@ -27,10 +27,12 @@ var (
 	ConfigureCollection = rpc.Declare[ConfigureCollectionRequest, Collection](430, "ConfigureCollection", rpc.RoleAdmin)
 	GetCollection       = rpc.Declare[CollectionName, Collection](431, "GetCollection", rpc.RoleAdmin)
 	ListCollections     = rpc.Declare[Empty, ListCollectionsResponse](432, "ListCollections", rpc.RoleAdmin)
-	IssueReadToken      = rpc.Declare[IssueReadTokenRequest, IssueReadTokenResponse](433, "IssueReadToken", rpc.RoleClient)
+	IssueReadToken      = rpc.Declare[IssueReadTokenRequest, IssueReadTokenResponse](433, "IssueReadToken", rpc.RoleLimitedClient)
 	ReadClock           = rpc.Declare[Empty, ClockReading](434, "ReadClock", rpc.RoleNode)
 	ExpireFile          = rpc.Declare[ExpireFileRequest, Empty](435, "ExpireFile", rpc.RoleNode)
 	ReadClockBounds     = rpc.Declare[Empty, ClockBounds](436, "ReadClockBounds", rpc.RoleNode)
+	ListNamedTokens     = rpc.Declare[ListNamedTokensRequest, ListNamedTokensResponse](438, "ListNamedTokens", rpc.RoleAdmin)
+	ChangeNamedTokens   = rpc.Declare[NamedTokenChange, Empty](439, "ChangeNamedTokens", rpc.RoleAdmin)
 )
 
 // PersistExpiry is served by volume servers.

@@ -38,7 +38,9 @@ type Collection struct {
 	// If absent, each node uses its own setting.
 	CacheMaxAgeSeconds *uint32 `protobuf:"varint,6,opt,name=cache_max_age_seconds,json=cacheMaxAgeSeconds,proto3,oneof" json:"cache_max_age_seconds,omitempty"`
 	// Signs the read tokens of a private collection.
-	ReadKey       string `protobuf:"bytes,7,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
+	ReadKey string `protobuf:"bytes,7,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
+	// Those of the cluster. Only the default collection has them.
+	NamedTokens   []*NamedToken `protobuf:"bytes,8,rep,name=named_tokens,json=namedTokens,proto3" json:"named_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,269 @@ func (x *Collection) GetReadKey() string {
 	return ""
 }
 
+func (x *Collection) GetNamedTokens() []*NamedToken {
+	if x != nil {
+		return x.NamedTokens
+	}
+	return nil
+}
+
+// NamedToken is a token that can be limited to collections, and revoked.
+type NamedToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// SHA-256 of the token's text.
+	Hash []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// An auth.Scope.
+	Scope uint32 `protobuf:"varint,3,opt,name=scope,proto3" json:"scope,omitempty"`
+	// No entry permits all collections. That of the default collection is empty.
+	Collections   []string `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
+	CreatedAtUnix int64    `protobuf:"varint,5,opt,name=created_at_unix,json=createdAtUnix,proto3" json:"created_at_unix,omitempty"`
+	ExpiresAtUnix int64    `protobuf:"varint,6,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedToken) Reset() {
+	*x = NamedToken{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedToken) ProtoMessage() {}
+
+func (x *NamedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedToken.ProtoReflect.Descriptor instead.
+func (*NamedToken) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamedToken) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedToken) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *NamedToken) GetScope() uint32 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *NamedToken) GetCollections() []string {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
+func (x *NamedToken) GetCreatedAtUnix() int64 {
+	if x != nil {
+		return x.CreatedAtUnix
+	}
+	return 0
+}
+
+func (x *NamedToken) GetExpiresAtUnix() int64 {
+	if x != nil {
+		return x.ExpiresAtUnix
+	}
+	return 0
+}
+
+// NamedTokenChange may be repeated.
+type NamedTokenChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Created *NamedToken            `protobuf:"bytes,1,opt,name=created,proto3" json:"created,omitempty"`
+	// With created: the current ListNamedTokensResponse.revision.
+	BaseRevision uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
+	RevokedHash  []byte `protobuf:"bytes,3,opt,name=revoked_hash,json=revokedHash,proto3" json:"revoked_hash,omitempty"`
+	// Only for the audit log.
+	RevokedName   string `protobuf:"bytes,4,opt,name=revoked_name,json=revokedName,proto3" json:"revoked_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedTokenChange) Reset() {
+	*x = NamedTokenChange{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedTokenChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedTokenChange) ProtoMessage() {}
+
+func (x *NamedTokenChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedTokenChange.ProtoReflect.Descriptor instead.
+func (*NamedTokenChange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NamedTokenChange) GetCreated() *NamedToken {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
+func (x *NamedTokenChange) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
+}
+
+func (x *NamedTokenChange) GetRevokedHash() []byte {
+	if x != nil {
+		return x.RevokedHash
+	}
+	return nil
+}
+
+func (x *NamedTokenChange) GetRevokedName() string {
+	if x != nil {
+		return x.RevokedName
+	}
+	return ""
+}
+
+type ListNamedTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If this is the current revision, the response has no tokens.
+	KnownRevision uint64 `protobuf:"varint,1,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNamedTokensRequest) Reset() {
+	*x = ListNamedTokensRequest{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNamedTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNamedTokensRequest) ProtoMessage() {}
+
+func (x *ListNamedTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNamedTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListNamedTokensRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListNamedTokensRequest) GetKnownRevision() uint64 {
+	if x != nil {
+		return x.KnownRevision
+	}
+	return 0
+}
+
+type ListNamedTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Tokens        []*NamedToken          `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNamedTokensResponse) Reset() {
+	*x = ListNamedTokensResponse{}
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNamedTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNamedTokensResponse) ProtoMessage() {}
+
+func (x *ListNamedTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNamedTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListNamedTokensResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListNamedTokensResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ListNamedTokensResponse) GetTokens() []*NamedToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // VolumeClass is fixed at the creation of a volume. It is stored with the volume's secret, so
 // whoever can verify an id also knows whether its file is private. It is absent if all fields are zero.
 type VolumeClass struct {
@@ -135,7 +400,7 @@ type VolumeClass struct {
 
 func (x *VolumeClass) Reset() {
 	*x = VolumeClass{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +412,7 @@ func (x *VolumeClass) String() string {
 func (*VolumeClass) ProtoMessage() {}
 
 func (x *VolumeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +425,7 @@ func (x *VolumeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClass.ProtoReflect.Descriptor instead.
 func (*VolumeClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VolumeClass) GetCollection() string {
@@ -195,7 +460,7 @@ type ExpiryMark struct {
 
 func (x *ExpiryMark) Reset() {
 	*x = ExpiryMark{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +472,7 @@ func (x *ExpiryMark) String() string {
 func (*ExpiryMark) ProtoMessage() {}
 
 func (x *ExpiryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +485,7 @@ func (x *ExpiryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryMark.ProtoReflect.Descriptor instead.
 func (*ExpiryMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpiryMark) GetEndKey() uint32 {
@@ -254,13 +519,15 @@ type ConfigureCollectionRequest struct {
 	PreviousReadKey string `protobuf:"bytes,8,opt,name=previous_read_key,json=previousReadKey,proto3" json:"previous_read_key,omitempty"`
 	// Removes cache_max_age_seconds from the settings.
 	ResetsCacheMaxAge bool `protobuf:"varint,9,opt,name=resets_cache_max_age,json=resetsCacheMaxAge,proto3" json:"resets_cache_max_age,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only for the default collection, and only in the log.
+	TokenChange   *NamedTokenChange `protobuf:"bytes,10,opt,name=token_change,json=tokenChange,proto3" json:"token_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureCollectionRequest) Reset() {
 	*x = ConfigureCollectionRequest{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +539,7 @@ func (x *ConfigureCollectionRequest) String() string {
 func (*ConfigureCollectionRequest) ProtoMessage() {}
 
 func (x *ConfigureCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +552,7 @@ func (x *ConfigureCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCollectionRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigureCollectionRequest) GetName() string {
@@ -351,6 +618,13 @@ func (x *ConfigureCollectionRequest) GetResetsCacheMaxAge() bool {
 	return false
 }
 
+func (x *ConfigureCollectionRequest) GetTokenChange() *NamedTokenChange {
+	if x != nil {
+		return x.TokenChange
+	}
+	return nil
+}
+
 type CollectionName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -360,7 +634,7 @@ type CollectionName struct {
 
 func (x *CollectionName) Reset() {
 	*x = CollectionName{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +646,7 @@ func (x *CollectionName) String() string {
 func (*CollectionName) ProtoMessage() {}
 
 func (x *CollectionName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +659,7 @@ func (x *CollectionName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionName.ProtoReflect.Descriptor instead.
 func (*CollectionName) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectionName) GetName() string {
@@ -398,7 +672,7 @@ func (x *CollectionName) GetName() string {
 // CollectionStatus counts each live file once.
 type CollectionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without its read key.
+	// Without its read key and named tokens.
 	Settings            *Collection `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	FileCount           uint64      `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	ByteCount           uint64      `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
@@ -410,7 +684,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +696,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +709,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectionStatus) GetSettings() *Collection {
@@ -482,7 +756,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +768,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +781,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*CollectionStatus {
@@ -521,13 +795,15 @@ type IssueReadTokenRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FileId          string                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	LifetimeSeconds uint32                 `protobuf:"varint,2,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in FileID.
+	ForwardedToken string `protobuf:"bytes,3,opt,name=forwarded_token,json=forwardedToken,proto3" json:"forwarded_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IssueReadTokenRequest) Reset() {
 	*x = IssueReadTokenRequest{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +815,7 @@ func (x *IssueReadTokenRequest) String() string {
 func (*IssueReadTokenRequest) ProtoMessage() {}
 
 func (x *IssueReadTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +828,7 @@ func (x *IssueReadTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueReadTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueReadTokenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssueReadTokenRequest) GetFileId() string {
@@ -569,6 +845,13 @@ func (x *IssueReadTokenRequest) GetLifetimeSeconds() uint32 {
 	return 0
 }
 
+func (x *IssueReadTokenRequest) GetForwardedToken() string {
+	if x != nil {
+		return x.ForwardedToken
+	}
+	return ""
+}
+
 type IssueReadTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the file is not private.
@@ -579,7 +862,7 @@ type IssueReadTokenResponse struct {
 
 func (x *IssueReadTokenResponse) Reset() {
 	*x = IssueReadTokenResponse{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +874,7 @@ func (x *IssueReadTokenResponse) String() string {
 func (*IssueReadTokenResponse) ProtoMessage() {}
 
 func (x *IssueReadTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +887,7 @@ func (x *IssueReadTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueReadTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueReadTokenResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IssueReadTokenResponse) GetToken() string {
@@ -623,7 +906,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +918,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +931,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockReading) GetUnixNanoseconds() int64 {
@@ -669,7 +952,7 @@ type ExpireFileRequest struct {
 
 func (x *ExpireFileRequest) Reset() {
 	*x = ExpireFileRequest{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +964,7 @@ func (x *ExpireFileRequest) String() string {
 func (*ExpireFileRequest) ProtoMessage() {}
 
 func (x *ExpireFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +977,7 @@ func (x *ExpireFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireFileRequest.ProtoReflect.Descriptor instead.
 func (*ExpireFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpireFileRequest) GetFile() uint64 {
@@ -715,7 +998,7 @@ type ClockBounds struct {
 
 func (x *ClockBounds) Reset() {
 	*x = ClockBounds{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +1010,7 @@ func (x *ClockBounds) String() string {
 func (*ClockBounds) ProtoMessage() {}
 
 func (x *ClockBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +1023,7 @@ func (x *ClockBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockBounds.ProtoReflect.Descriptor instead.
 func (*ClockBounds) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClockBounds) GetEarliestUnixNanoseconds() int64 {
@@ -768,7 +1051,7 @@ type PersistExpiryRequest struct {
 
 func (x *PersistExpiryRequest) Reset() {
 	*x = PersistExpiryRequest{}
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +1063,7 @@ func (x *PersistExpiryRequest) String() string {
 func (*PersistExpiryRequest) ProtoMessage() {}
 
 func (x *PersistExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_collection_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +1076,7 @@ func (x *PersistExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistExpiryRequest.ProtoReflect.Descriptor instead.
 func (*PersistExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_protocol_collection_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PersistExpiryRequest) GetVolume() uint32 {
@@ -814,7 +1097,7 @@ var File_internal_cluster_protocol_collection_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\"\x8a\x02\n" +
+	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\"\xca\x02\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -826,8 +1109,27 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x05 \x01(\x04R\n" +
 	"quotaBytes\x126\n" +
 	"\x15cache_max_age_seconds\x18\x06 \x01(\rH\x00R\x12cacheMaxAgeSeconds\x88\x01\x01\x12\x19\n" +
-	"\bread_key\x18\a \x01(\tR\areadKeyB\x18\n" +
-	"\x16_cache_max_age_seconds\"m\n" +
+	"\bread_key\x18\a \x01(\tR\areadKey\x12>\n" +
+	"\fnamed_tokens\x18\b \x03(\v2\x1b.smalti.protocol.NamedTokenR\vnamedTokensB\x18\n" +
+	"\x16_cache_max_age_seconds\"\xbc\x01\n" +
+	"\n" +
+	"NamedToken\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05scope\x18\x03 \x01(\rR\x05scope\x12 \n" +
+	"\vcollections\x18\x04 \x03(\tR\vcollections\x12&\n" +
+	"\x0fcreated_at_unix\x18\x05 \x01(\x03R\rcreatedAtUnix\x12&\n" +
+	"\x0fexpires_at_unix\x18\x06 \x01(\x03R\rexpiresAtUnix\"\xb4\x01\n" +
+	"\x10NamedTokenChange\x125\n" +
+	"\acreated\x18\x01 \x01(\v2\x1b.smalti.protocol.NamedTokenR\acreated\x12#\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\x12!\n" +
+	"\frevoked_hash\x18\x03 \x01(\fR\vrevokedHash\x12!\n" +
+	"\frevoked_name\x18\x04 \x01(\tR\vrevokedName\"?\n" +
+	"\x16ListNamedTokensRequest\x12%\n" +
+	"\x0eknown_revision\x18\x01 \x01(\x04R\rknownRevision\"j\n" +
+	"\x17ListNamedTokensResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x123\n" +
+	"\x06tokens\x18\x02 \x03(\v2\x1b.smalti.protocol.NamedTokenR\x06tokens\"m\n" +
 	"\vVolumeClass\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -839,7 +1141,7 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryMark\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\rR\x06endKey\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\x9f\x03\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xe5\x03\n" +
 	"\x1aConfigureCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreates\x18\x02 \x01(\bR\acreates\x12\x1d\n" +
@@ -852,7 +1154,9 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\x15cache_max_age_seconds\x18\x06 \x01(\rH\x02R\x12cacheMaxAgeSeconds\x88\x01\x01\x12\x19\n" +
 	"\bread_key\x18\a \x01(\tR\areadKey\x12*\n" +
 	"\x11previous_read_key\x18\b \x01(\tR\x0fpreviousReadKey\x12/\n" +
-	"\x14resets_cache_max_age\x18\t \x01(\bR\x11resetsCacheMaxAgeB\x0e\n" +
+	"\x14resets_cache_max_age\x18\t \x01(\bR\x11resetsCacheMaxAge\x12D\n" +
+	"\ftoken_change\x18\n" +
+	" \x01(\v2!.smalti.protocol.NamedTokenChangeR\vtokenChangeB\x0e\n" +
 	"\f_ttl_secondsB\x0e\n" +
 	"\f_quota_bytesB\x18\n" +
 	"\x16_cache_max_age_seconds\"$\n" +
@@ -867,10 +1171,11 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\fvolume_count\x18\x04 \x01(\rR\vvolumeCount\x122\n" +
 	"\x15writable_volume_count\x18\x05 \x01(\rR\x13writableVolumeCount\"^\n" +
 	"\x17ListCollectionsResponse\x12C\n" +
-	"\vcollections\x18\x01 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"[\n" +
+	"\vcollections\x18\x01 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"\x84\x01\n" +
 	"\x15IssueReadTokenRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\tR\x06fileId\x12)\n" +
-	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\".\n" +
+	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\x12'\n" +
+	"\x0fforwarded_token\x18\x03 \x01(\tR\x0eforwardedToken\".\n" +
 	"\x16IssueReadTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"9\n" +
 	"\fClockReading\x12)\n" +
@@ -896,30 +1201,38 @@ func file_internal_cluster_protocol_collection_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_collection_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_protocol_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_protocol_collection_proto_goTypes = []any{
 	(*Collection)(nil),                 // 0: smalti.protocol.Collection
-	(*VolumeClass)(nil),                // 1: smalti.protocol.VolumeClass
-	(*ExpiryMark)(nil),                 // 2: smalti.protocol.ExpiryMark
-	(*ConfigureCollectionRequest)(nil), // 3: smalti.protocol.ConfigureCollectionRequest
-	(*CollectionName)(nil),             // 4: smalti.protocol.CollectionName
-	(*CollectionStatus)(nil),           // 5: smalti.protocol.CollectionStatus
-	(*ListCollectionsResponse)(nil),    // 6: smalti.protocol.ListCollectionsResponse
-	(*IssueReadTokenRequest)(nil),      // 7: smalti.protocol.IssueReadTokenRequest
-	(*IssueReadTokenResponse)(nil),     // 8: smalti.protocol.IssueReadTokenResponse
-	(*ClockReading)(nil),               // 9: smalti.protocol.ClockReading
-	(*ExpireFileRequest)(nil),          // 10: smalti.protocol.ExpireFileRequest
-	(*ClockBounds)(nil),                // 11: smalti.protocol.ClockBounds
-	(*PersistExpiryRequest)(nil),       // 12: smalti.protocol.PersistExpiryRequest
+	(*NamedToken)(nil),                 // 1: smalti.protocol.NamedToken
+	(*NamedTokenChange)(nil),           // 2: smalti.protocol.NamedTokenChange
+	(*ListNamedTokensRequest)(nil),     // 3: smalti.protocol.ListNamedTokensRequest
+	(*ListNamedTokensResponse)(nil),    // 4: smalti.protocol.ListNamedTokensResponse
+	(*VolumeClass)(nil),                // 5: smalti.protocol.VolumeClass
+	(*ExpiryMark)(nil),                 // 6: smalti.protocol.ExpiryMark
+	(*ConfigureCollectionRequest)(nil), // 7: smalti.protocol.ConfigureCollectionRequest
+	(*CollectionName)(nil),             // 8: smalti.protocol.CollectionName
+	(*CollectionStatus)(nil),           // 9: smalti.protocol.CollectionStatus
+	(*ListCollectionsResponse)(nil),    // 10: smalti.protocol.ListCollectionsResponse
+	(*IssueReadTokenRequest)(nil),      // 11: smalti.protocol.IssueReadTokenRequest
+	(*IssueReadTokenResponse)(nil),     // 12: smalti.protocol.IssueReadTokenResponse
+	(*ClockReading)(nil),               // 13: smalti.protocol.ClockReading
+	(*ExpireFileRequest)(nil),          // 14: smalti.protocol.ExpireFileRequest
+	(*ClockBounds)(nil),                // 15: smalti.protocol.ClockBounds
+	(*PersistExpiryRequest)(nil),       // 16: smalti.protocol.PersistExpiryRequest
 }
 var file_internal_cluster_protocol_collection_proto_depIdxs = []int32{
-	0, // 0: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
-	5, // 1: smalti.protocol.ListCollectionsResponse.collections:type_name -> smalti.protocol.CollectionStatus
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: smalti.protocol.Collection.named_tokens:type_name -> smalti.protocol.NamedToken
+	1, // 1: smalti.protocol.NamedTokenChange.created:type_name -> smalti.protocol.NamedToken
+	1, // 2: smalti.protocol.ListNamedTokensResponse.tokens:type_name -> smalti.protocol.NamedToken
+	2, // 3: smalti.protocol.ConfigureCollectionRequest.token_change:type_name -> smalti.protocol.NamedTokenChange
+	0, // 4: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
+	9, // 5: smalti.protocol.ListCollectionsResponse.collections:type_name -> smalti.protocol.CollectionStatus
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_collection_proto_init() }
@@ -928,14 +1241,14 @@ func file_internal_cluster_protocol_collection_proto_init() {
 		return
 	}
 	file_internal_cluster_protocol_collection_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_cluster_protocol_collection_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_cluster_protocol_collection_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_collection_proto_rawDesc), len(file_internal_cluster_protocol_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,7 @@ import "github.com/mosaic-lens/smalti/internal/net/rpc"
 // The procedures of a metadata node for gateways, numbered 140 to 149.
 var (
 	VerifyToken      = rpc.Declare[VerifyTokenRequest, VerifyTokenResponse](140, "VerifyToken", rpc.RoleAnonymous)
-	IssueUploadToken = rpc.Declare[UploadTarget, IssueUploadTokenResponse](141, "IssueUploadToken", rpc.RoleClient)
+	IssueUploadToken = rpc.Declare[UploadTarget, IssueUploadTokenResponse](141, "IssueUploadToken", rpc.RoleLimitedClient)
 	// RenewUploadToken replaces an upload token that has expired since its request started.
 	RenewUploadToken = rpc.Declare[VerifyTokenRequest, IssueUploadTokenResponse](142, "RenewUploadToken", rpc.RoleAssigner)
 )

@@ -31,9 +31,11 @@ type VerifyTokenRequest struct {
 	// An auth.Scope. It is ignored if upload is set.
 	Scope uint32 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	// If set, the token must permit this upload.
-	Upload        *UploadTarget `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upload *UploadTarget `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
+	// The caller enforces VerifyTokenResponse.collections. Otherwise a limited token is refused.
+	EnforcesCollections bool `protobuf:"varint,4,opt,name=enforces_collections,json=enforcesCollections,proto3" json:"enforces_collections,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VerifyTokenRequest) Reset() {
@@ -85,6 +87,13 @@ func (x *VerifyTokenRequest) GetUpload() *UploadTarget {
 		return x.Upload
 	}
 	return nil
+}
+
+func (x *VerifyTokenRequest) GetEnforcesCollections() bool {
+	if x != nil {
+		return x.EnforcesCollections
+	}
+	return false
 }
 
 type UploadTarget struct {
@@ -143,8 +152,11 @@ type VerifyTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the token remains valid. It is 0 for an upload token.
 	RemainingMilliseconds int64 `protobuf:"varint,1,opt,name=remaining_milliseconds,json=remainingMilliseconds,proto3" json:"remaining_milliseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As in rpc.Caller.
+	CallerName    string   `protobuf:"bytes,2,opt,name=caller_name,json=callerName,proto3" json:"caller_name,omitempty"`
+	Collections   []string `protobuf:"bytes,3,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyTokenResponse) Reset() {
@@ -182,6 +194,20 @@ func (x *VerifyTokenResponse) GetRemainingMilliseconds() int64 {
 		return x.RemainingMilliseconds
 	}
 	return 0
+}
+
+func (x *VerifyTokenResponse) GetCallerName() string {
+	if x != nil {
+		return x.CallerName
+	}
+	return ""
+}
+
+func (x *VerifyTokenResponse) GetCollections() []string {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
 }
 
 type IssueUploadTokenResponse struct {
@@ -286,16 +312,20 @@ var File_internal_cluster_protocol_token_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_token_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/token.proto\x12\x0fsmalti.protocol\"w\n" +
+	"%internal/cluster/protocol/token.proto\x12\x0fsmalti.protocol\"\xaa\x01\n" +
 	"\x12VerifyTokenRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\rR\x05scope\x125\n" +
-	"\x06upload\x18\x03 \x01(\v2\x1d.smalti.protocol.UploadTargetR\x06upload\"A\n" +
+	"\x06upload\x18\x03 \x01(\v2\x1d.smalti.protocol.UploadTargetR\x06upload\x121\n" +
+	"\x14enforces_collections\x18\x04 \x01(\bR\x13enforcesCollections\"A\n" +
 	"\fUploadTarget\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x19\n" +
-	"\bbase_key\x18\x02 \x01(\rR\abaseKey\"L\n" +
+	"\bbase_key\x18\x02 \x01(\rR\abaseKey\"\x8f\x01\n" +
 	"\x13VerifyTokenResponse\x125\n" +
-	"\x16remaining_milliseconds\x18\x01 \x01(\x03R\x15remainingMilliseconds\"0\n" +
+	"\x16remaining_milliseconds\x18\x01 \x01(\x03R\x15remainingMilliseconds\x12\x1f\n" +
+	"\vcaller_name\x18\x02 \x01(\tR\n" +
+	"callerName\x12 \n" +
+	"\vcollections\x18\x03 \x03(\tR\vcollections\"0\n" +
 	"\x18IssueUploadTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"?\n" +
 	"\x0eAbandonRequest\x12\x17\n" +

@@ -17,7 +17,7 @@ var (
 	// Put is authorized by the upload token in its request.
 	Put    = rpc.Declare[PutRequest, FileInfo](60, "Put", rpc.RoleAnonymous)
 	Get    = rpc.Declare[GetRequest, GetResponse](61, "Get", rpc.RoleAnonymous)
-	Remove = rpc.Declare[FileID, RemoveResponse](62, "Remove", rpc.RoleClient)
+	Remove = rpc.Declare[FileID, RemoveResponse](62, "Remove", rpc.RoleLimitedClient)
 	// AnnounceUpload takes only an id and its token, and delays the routine seal of its volume by UploadAnnouncementLifetime.
 	AnnounceUpload = rpc.Declare[PutRequest, Empty](64, "AnnounceUpload", rpc.RoleAnonymous)
 )

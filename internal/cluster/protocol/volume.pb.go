@@ -36,8 +36,10 @@ type FileID struct {
 	IsNeedle bool `protobuf:"varint,6,opt,name=is_needle,json=isNeedle,proto3" json:"is_needle,omitempty"`
 	// In Get and Remove: the reserved collection of the file, or empty if it is in none. It needs the role of a client.
 	ReservedCollection string `protobuf:"bytes,50,opt,name=reserved_collection,json=reservedCollection,proto3" json:"reserved_collection,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In Remove: the token of a gateway's caller, which also needs the permission.
+	ForwardedToken string `protobuf:"bytes,51,opt,name=forwarded_token,json=forwardedToken,proto3" json:"forwarded_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileID) Reset() {
@@ -115,6 +117,13 @@ func (x *FileID) GetIsNeedle() bool {
 func (x *FileID) GetReservedCollection() string {
 	if x != nil {
 		return x.ReservedCollection
+	}
+	return ""
+}
+
+func (x *FileID) GetForwardedToken() string {
+	if x != nil {
+		return x.ForwardedToken
 	}
 	return ""
 }
@@ -471,7 +480,7 @@ var File_internal_cluster_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\xdd\x01\n" +
+	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\x86\x02\n" +
 	"\x06FileID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x19\n" +
 	"\bbase_key\x18\x02 \x01(\rR\abaseKey\x12\x1f\n" +
@@ -481,7 +490,8 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\vbatch_index\x18\x05 \x01(\rR\n" +
 	"batchIndex\x12\x1b\n" +
 	"\tis_needle\x18\x06 \x01(\bR\bisNeedle\x12/\n" +
-	"\x13reserved_collection\x182 \x01(\tR\x12reservedCollection\"\xfa\x01\n" +
+	"\x13reserved_collection\x182 \x01(\tR\x12reservedCollection\x12'\n" +
+	"\x0fforwarded_token\x183 \x01(\tR\x0eforwardedToken\"\xfa\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +

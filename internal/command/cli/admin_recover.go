@@ -126,7 +126,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 			`They would get 503 until you rebuild with such a replica, or run "smalti admin recover --declare-loss --yes".`, plan.UnknownVolumeCount))
 	}
 	if plan.ReplacesCredentials {
-		missing = append(missing, "Only the absent servers may know of a revocation, so every read key would be replaced.")
+		missing = append(missing, "Only the absent servers may know of a revocation, so every read key would be replaced, and every named token revoked.")
 	}
 	if plan.MayLackParts {
 		missing = append(missing, "The import from SeaweedFS would be suspended, so reserved volumes that are not switched would get 503. To resume it: "+importphase.Remedy+".")

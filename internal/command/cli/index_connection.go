@@ -44,8 +44,8 @@ const archiveTimeout = 30 * time.Second
 func (s *session) readArchivedState(ctx context.Context) (*schema.QueryResult, error) {
 	result, err := s.connectToIndex().RunQuery(ctx, &schema.Query{Kind: &schema.Query_GetState{GetState: &schema.GetState{}}})
 	if err == nil {
-		// The archive omits the reports of clocks after the last operation. No access key has this id.
-		_, err = s.applyIndexOperation(ctx, &schema.Operation{Kind: &schema.Operation_DeleteAccessKey{DeleteAccessKey: &schema.DeleteAccessKey{Id: "/"}}})
+		// The archive omits the reports of clocks after the last operation.
+		_, err = s.applyIndexOperation(ctx, &schema.Operation{Kind: &schema.Operation_DeleteAccessKey{DeleteAccessKey: &schema.DeleteAccessKey{Id: schema.AbsentAccessKeyID}}})
 	}
 	return result, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // Config describes a node.
@@ -31,10 +32,11 @@ type Config struct {
 	// the index, so nodes and directories from before the restore are refused.
 	RestorePoint archive.Point
 
-	// Bootstrap does not use the remaining fields. Logger may be nil.
+	// Bootstrap does not use the remaining fields. Logger and Audit may be nil.
 	Authorize func(*http.Request) (rpc.Grant, error)
 	Peers     *rpc.Pool
 	Logger    *slog.Logger
+	Audit     *audit.Log
 	SecretKey SecretKey
 	// Zone is only reported in the status.
 	Zone string

@@ -121,6 +121,7 @@ func (r *replica) applyLifecycleRules(ctx context.Context) error {
 // commitMaintenance reports whether it has committed all commands. It only logs a failure, since the next interval repeats the work.
 func (r *replica) commitMaintenance(ctx context.Context, commands ...*schema.Command) bool {
 	for _, command := range commands {
+		r.node.config.Audit.RecordSystemEvents(r.describeExpiries(command)...)
 		if _, err := r.commitCommand(ctx, command); err != nil {
 			r.node.config.Logger.Debug("a maintenance command of the index failed", "error", err)
 			return false

@@ -29,6 +29,7 @@ var (
 
 func (n *Node) newServer() *rpc.Server {
 	server := rpc.NewServer(n.config.ClusterID, n.config.Authorize)
+	server.AuditCall = n.config.Audit.RecordCall
 	submit := bindReplica(n, (*replica).submitCommand)
 	indexrpc.Submit.HandleInline(server, func(command *schema.Command, responder rpc.Responder[schema.Result]) {
 		if responder.Role() < rpc.RoleAdmin && slices.ContainsFunc(command.GetBatch().GetOperations(), isAdministrative) {
@@ -89,6 +90,9 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
+	if err := r.node.config.Audit.Record(ctx, r.describeAdminOperations(command)...); err != nil {
+		return nil, err
+	}
 	if len(command.GetBatch().GetOperations()) > 0 || command.GetOpenLease() != nil {
 		r.refreshLogTime()
 	}

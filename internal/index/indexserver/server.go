@@ -33,6 +33,7 @@ func New(config indexnode.Config, metadataAddresses []string, environment node.E
 	s := &Server{files: files}
 	config.Authorize, config.Peers, config.Logger = environment.AuthorizeConnection, environment.Peers, environment.Logger
 	config.Files, config.Archive = clusterfiles.Content{Cluster: files}, clusterfiles.NewArchiveStorage(files)
+	config.Audit = environment.Audit
 	s.node = indexnode.New(config)
 	registerMetrics(environment.Metrics, s.node)
 	return s, nil

@@ -91,3 +91,10 @@ func (t *transaction) deleteBucket(operation *schema.DeleteBucket) schema.Status
 	t.deleteRow(makeBucketNameKey(bucket.Name))
 	return schema.Status_OK
 }
+
+// ReadBucketName returns "" if no bucket has id.
+func ReadBucketName(reader Reader, id uint64) (string, error) {
+	s, bucket := newSnapshot(reader), &schema.Bucket{}
+	s.readRow(makeBucketKey(id), bucket)
+	return bucket.Name, s.err
+}

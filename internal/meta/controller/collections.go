@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // collectionState is what a controller keeps for collections.
@@ -28,6 +29,7 @@ type collectionState struct {
 	usage      atomic.Pointer[usageTable]
 	// Only Run's goroutine uses expiries.
 	expiries map[uint32]expirySchedule
+	audit    *audit.Log
 }
 
 type usage struct {
@@ -106,7 +108,7 @@ func (c *Controller) describeCollections(extraNames ...string) (statuses []*prot
 	for _, name := range slices.Compact(names) {
 		settings, used := &protocol.Collection{Name: name}, table.byName[name]
 		proto.Merge(settings, collections.Find(name))
-		settings.ReadKey = ""
+		settings.ReadKey, settings.NamedTokens = "", nil
 		statuses = append(statuses, &protocol.CollectionStatus{
 			Settings: settings, FileCount: used.fileCount, ByteCount: used.byteCount, VolumeCount: used.volumeCount, WritableVolumeCount: used.writableVolumeCount,
 		})

@@ -130,7 +130,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
 		retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
 	}
-	c.collections.volumesRequested, c.collections.expiries = async.NewSignal(), map[uint32]expirySchedule{}
+	c.collections.volumesRequested, c.collections.expiries, c.collections.audit = async.NewSignal(), map[uint32]expirySchedule{}, environment.Audit
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
 	c.registerProcedures(environment.RPC)

@@ -5,9 +5,11 @@ import (
 	"math"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // maxExpiredKeysPerRound lets five nodes delete over 300,000 keys a second.
@@ -43,10 +45,12 @@ func (c *Controller) expireFiles(ctx context.Context) {
 		if schedule.dueAtUnix > nowUnix || remainingCount <= 0 || len(corrections) == maxChangesPerCommand {
 			continue
 		}
-		volume := c.state.Volume(id)
+		volume, files := c.state.Volume(id), new(metadata.DeleteFiles)
 		if volume == nil {
 			delete(expiries, id)
-		} else if keyCount := c.state.AddExpiredKeys(new(metadata.DeleteFiles), id, nowUnix, remainingCount); keyCount > 0 {
+		} else if keyCount := c.state.AddExpiredKeys(files, id, nowUnix, remainingCount); keyCount > 0 {
+			firstKey, endKey := files.GetKeyRange()
+			c.collections.audit.RecordSystemEvents(NewExpiryEvent(volume, firstKey, endKey))
 			expired, remainingCount = append(expired, id), remainingCount-keyCount
 		} else if change := c.planExpiryCorrection(volume, bounds); change != nil {
 			corrections = append(corrections, change)
@@ -56,6 +60,14 @@ func (c *Controller) expireFiles(ctx context.Context) {
 	}
 	c.deleteExpiredKeys(ctx, expired, nowUnix)
 	c.proposeChanges(ctx, &metadata.ChangeVolumes{Changes: corrections}, false)
+}
+
+// NewExpiryEvent describes the expiry of keys from firstKey up to endKey.
+func NewExpiryEvent(volume *metadata.Volume, firstKey, endKey uint32) audit.Event {
+	return audit.Event{
+		Action: "ExpireFiles", Collection: collection.FormatName(volume.Class.Collection),
+		Details: map[string]uint32{"volume": volume.ID, "firstKey": firstKey, "lastKey": endKey - 1},
+	}
 }
 
 func findNextExpiry(volume *metadata.Volume, nowUnix int64) int64 {

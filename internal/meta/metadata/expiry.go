@@ -60,3 +60,9 @@ func (s *State) GetCommittedEndKey(volumeID uint32) (endKey uint32) {
 	}
 	return endKey
 }
+
+// GetKeyRange returns the lowest key that one call of AddExpiredKeys has added, and the highest plus one. x must not be empty.
+func (x *DeleteFiles) GetKeyRange() (firstKey, endKey uint32) {
+	last := len(x.Words) - 1
+	return x.WordIndexes[0]*keysPerWord + uint32(bits.TrailingZeros64(x.Words[0])), x.WordIndexes[last]*keysPerWord + uint32(bits.Len64(x.Words[last]))
+}

@@ -132,6 +132,9 @@ func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypoo
 }
 
 func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignRequest) (*protocol.AssignResponse, error) {
+	if err := rpc.CheckCollection(ctx, request.Collection); err != nil {
+		return nil, err
+	}
 	batchCount := max(1, request.BatchCount)
 	// Large batches get fewer ids, so that one call cannot empty the pool.
 	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/controller"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -25,6 +26,8 @@ func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol
 	name, err := collection.ParseName(request.Name)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	} else if request.TokenChange != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the request has a token_change, which needs the procedure ChangeNamedTokens")
 	}
 	if err := s.configureCollection(ctx, request); err != nil {
 		return nil, err
@@ -160,5 +163,6 @@ func (s *Server) serveExpireFile(ctx context.Context, request *protocol.ExpireFi
 	if err != nil || !volume.ExpiryMarks.HasExpired(key, bounds.Earliest) {
 		return new(protocol.Empty), err
 	}
+	s.environment.Audit.RecordSystemEvents(controller.NewExpiryEvent(volume, key, key+1))
 	return s.serveDelete(ctx, &protocol.DeleteRequest{Files: []uint64{request.File}})
 }

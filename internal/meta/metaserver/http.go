@@ -81,7 +81,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) serveDroppedFile(w http.ResponseWriter, r *http.Request, id fileid.ID) error {
 	switch r.Method {
 	case http.MethodDelete:
-		if err := s.environment.Auth.Authorize(r, auth.ScopeAPI); err != nil {
+		if _, err := s.environment.Auth.IdentifyToken(auth.GetToken(r), auth.ScopeAPI); err != nil {
 			return err
 		}
 		httpapi.WriteJSON(w, r, http.StatusAccepted, json.RawMessage(`{"size":0}`))

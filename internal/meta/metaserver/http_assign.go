@@ -13,11 +13,15 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodPost) {
 		return nil
 	}
-	if err := s.environment.Auth.Authorize(r, auth.ScopeAssign); err != nil {
+	identity, err := s.environment.Auth.IdentifyToken(auth.GetToken(r), auth.ScopeAssign)
+	if err != nil {
 		return err
 	}
 	parameters, err := httpapi.ParseAssign(r)
 	if err != nil {
+		return err
+	}
+	if err := identity.CheckCollection(parameters.Collection); err != nil {
 		return err
 	}
 	if err := s.assignLimiter.Admit(r.Context()); err != nil {

@@ -14,10 +14,11 @@ import (
 
 // IssueReadToken implements httpapi.Locator.
 func (s *Server) IssueReadToken(r *http.Request, id string, lifetimeSeconds uint32) (string, error) {
-	if err := s.environment.Auth.Authorize(r, auth.ScopeAPI); err != nil {
+	identity, err := s.environment.Auth.IdentifyToken(auth.GetToken(r), auth.ScopeAPI)
+	if err != nil {
 		return "", err
 	}
-	response, err := s.serveIssueReadToken(r.Context(), &protocol.IssueReadTokenRequest{FileId: id, LifetimeSeconds: lifetimeSeconds})
+	response, err := s.serveIssueReadToken(rpc.WithCredential(r.Context(), identity.Caller), &protocol.IssueReadTokenRequest{FileId: id, LifetimeSeconds: lifetimeSeconds})
 	return response.GetToken(), err
 }
 
@@ -47,6 +48,9 @@ func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.Issu
 		return new(protocol.IssueReadTokenResponse), err
 	case collection.IsReserved(class.Collection):
 		return nil, rpc.Errorf(rpc.PermissionDenied, "file %v is in the reserved collection %q, which has no read tokens", id, class.Collection)
+	}
+	if err := s.checkCallers(ctx, request.ForwardedToken, class.Collection); err != nil {
+		return nil, err
 	}
 	now, err := s.clock.ReadBounds(ctx)
 	if err != nil {

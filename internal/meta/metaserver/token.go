@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 func (s *Server) serveVerifyToken(_ context.Context, request *protocol.VerifyTokenRequest) (*protocol.VerifyTokenResponse, error) {
@@ -13,15 +14,25 @@ func (s *Server) serveVerifyToken(_ context.Context, request *protocol.VerifyTok
 	if upload := request.Upload; upload != nil {
 		return response, authority.VerifyUploadToken(request.Token, upload.Volume, upload.BaseKey)
 	}
-	if err := authority.VerifyToken(request.Token, auth.Scope(request.Scope)); err != nil || !authority.Enabled() {
-		return response, err
+	identity, err := authority.IdentifyToken(request.Token, auth.Scope(request.Scope))
+	if err == nil && !request.EnforcesCollections {
+		err = auth.CheckUnlimited(identity.Caller, auth.Scope(request.Scope))
 	}
-	_, expiresAt, err := authority.InspectToken(request.Token)
-	response.RemainingMilliseconds = time.Until(expiresAt).Milliseconds()
+	response.RemainingMilliseconds, response.CallerName, response.Collections = identity.RemainingTime.Milliseconds(), identity.Name, identity.Collections
 	return response, err
 }
 
-func (s *Server) serveIssueUploadToken(_ context.Context, target *protocol.UploadTarget) (*protocol.IssueUploadTokenResponse, error) {
+func (s *Server) serveIssueUploadToken(ctx context.Context, target *protocol.UploadTarget) (*protocol.IssueUploadTokenResponse, error) {
+	caller, err := rpc.IdentifyCaller(ctx)
+	if err == nil && caller.IsLimited() {
+		var volume *protocol.LookupResponse
+		if volume, err = s.lookUp(ctx, &protocol.LookupRequest{Volume: target.Volume, IsForRouting: true}); err == nil && !volume.Dropped {
+			err = caller.CheckCollection(volume.Class.GetCollection())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
 	expiresAt := time.Now().Add(s.policy.AssignLifetime)
 	return &protocol.IssueUploadTokenResponse{Token: s.environment.Auth.IssueUploadToken(target.Volume, target.BaseKey, expiresAt)}, nil
 }

@@ -20,17 +20,19 @@ func (p *planner) ensureCollection(class *protocol.VolumeClass) {
 	p.cluster.Collections = p.cluster.Collections.Merge(settings)
 }
 
-// replaceUnconfirmedCredentials replaces every read key if the absent servers may be the only ones that have synced a revocation.
+// replaceUnconfirmedCredentials replaces every read key, and revokes every named token, if the absent servers may be the only ones that have synced a revocation.
 func (p *planner) replaceUnconfirmedCredentials(serverCount int) {
 	if len(p.summary.AbsentServers) < max(replicaset.Quorum, replicaset.GetRevocationQuorum(serverCount)) {
 		return
 	}
 	for _, settings := range p.cluster.Collections.List() {
-		if !settings.IsPrivate {
+		if !settings.IsPrivate && len(settings.NamedTokens) == 0 {
 			continue
 		}
 		replaced := proto.CloneOf(settings)
-		replaced.Revision, replaced.ReadKey = settings.Revision+1, collection.GenerateReadKey()
+		if replaced.Revision, replaced.NamedTokens = settings.Revision+1, nil; settings.IsPrivate {
+			replaced.ReadKey = collection.GenerateReadKey()
+		}
 		p.cluster.Collections, p.summary.ReplacesCredentials = p.cluster.Collections.Merge(replaced), true
 	}
 }

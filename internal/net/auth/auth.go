@@ -1,6 +1,7 @@
 // Package auth issues and verifies the bearer tokens of a cluster, and builds its certificates.
 //
 // Tokens are signed with keys that every node holds, so any node verifies any token without a lookup.
+// Only named tokens need the metadata.
 // File ids do not depend on these keys: rotating them changes no URL.
 package auth
 
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -61,6 +63,10 @@ func ParseScope(name string) (Scope, bool) {
 // Authority issues and verifies tokens. It is safe for concurrent use.
 // The zero value has no keys and allows every request, which is the mode of a loopback cluster.
 type Authority struct {
+	// MayHaveOlderPeers, unless nil, reports whether nodes of release 0.3.0 may verify this node's tokens. Set it before use.
+	MayHaveOlderPeers func() bool
+
+	namedTokens       atomic.Pointer[async.Lease[map[TokenHash]NamedToken]]
 	keys              atomic.Pointer[[]*Key]
 	expiries          expiryTracker
 	certificateExpiry atomic.Int64
@@ -117,11 +123,10 @@ func (a *Authority) IssueAbandonToken(volumeID, firstKey uint32, keyCount uint8,
 
 // VerifyAbandonToken returns nil if token is a result of IssueAbandonToken for the key.
 func (a *Authority) VerifyAbandonToken(token string, volumeID, key uint32) error {
-	_, err := a.verifyForFile(token, scopeAbandon, volumeID, key)
-	return err
+	return a.verifyForFile(token, scopeAbandon, volumeID, key)
 }
 
-// Authorize returns nil if the request's token includes the required scope.
+// Authorize returns nil if the request's token includes the required scope, and passes CheckUnlimited.
 // Otherwise it returns an *rpc.Error that maps to 401 or 403.
 func (a *Authority) Authorize(r *http.Request, required Scope) error {
 	if !a.Enabled() {
@@ -132,46 +137,17 @@ func (a *Authority) Authorize(r *http.Request, required Scope) error {
 
 // VerifyToken is Authorize for a token that did not arrive in an HTTP request.
 func (a *Authority) VerifyToken(token string, required Scope) error {
-	if !a.Enabled() {
-		return nil
-	}
-	verified, err := a.verify(token, required)
+	identity, err := a.IdentifyToken(token, required)
 	if err != nil {
 		return err
 	}
-	if !verified.scope.includes(required) {
-		return newScopeError(verified.scope, required)
-	}
-	return nil
-}
-
-// InspectToken returns the scope and the expiry of a valid token. Tokens must be enabled.
-func (a *Authority) InspectToken(token string) (Scope, time.Time, error) {
-	verified, err := a.verify(token, ScopeAPI)
-	return verified.scope, time.Unix(verified.expiresAt, 0), err
+	return CheckUnlimited(identity.Caller, required)
 }
 
 // VerifyUploadToken returns nil if token is the upload token of the given assign.
 // Otherwise it returns an *rpc.Error that maps to 401 or 403.
 func (a *Authority) VerifyUploadToken(token string, volumeID, baseKey uint32) error {
-	_, err := a.verifyForFile(token, scopeUpload, volumeID, baseKey)
-	return err
-}
-
-// VerifyDeleteToken returns nil if token includes ScopeAPI, or is a result of NarrowDeleteToken for the file.
-func (a *Authority) VerifyDeleteToken(token string, id fileid.ID) error {
-	volumeID, key := hashFileID(id)
-	_, err := a.verifyForFile(token, ScopeAPI, volumeID, key)
-	return err
-}
-
-// NarrowDeleteToken verifies token, and returns one that permits only the delete of the file, for MaxClockSkew.
-func (a *Authority) NarrowDeleteToken(token string, id fileid.ID) (string, error) {
-	volumeID, key := hashFileID(id)
-	if scope, err := a.verifyForFile(token, ScopeAPI, volumeID, key); err != nil || scope == scopeDelete {
-		return token, err
-	}
-	return a.sign(claims{scope: scopeDelete, expiresAt: time.Now().Unix(), volumeID: volumeID, firstKey: key}), nil
+	return a.verifyForFile(token, scopeUpload, volumeID, baseKey)
 }
 
 // hashFileID returns what a delete token has for its volume and key. A key of SeaweedFS would not fit in that field.
@@ -180,24 +156,25 @@ func hashFileID(id fileid.ID) (volumeID, key uint32) {
 	return binary.BigEndian.Uint32(hash[:]), binary.BigEndian.Uint32(hash[4:]) % fileid.KeyLimit
 }
 
-// verifyForFile returns the token's scope. required is scopeUpload or, for a delete, ScopeAPI.
-func (a *Authority) verifyForFile(token string, required Scope, volumeID, key uint32) (Scope, error) {
+// verifyForFile takes a scope for files.
+func (a *Authority) verifyForFile(token string, required Scope, volumeID, key uint32) error {
 	if !a.Enabled() {
-		return 0, nil
+		return nil
+	}
+	if IsNamedToken(token) {
+		scope, _ := parseNamedScope(token)
+		return newScopeError(scope, required)
 	}
 	verified, err := a.verify(token, required)
-	if required == ScopeAPI && verified.scope == scopeDelete {
-		required = scopeDelete
-	}
 	switch {
 	case err != nil:
-		return 0, err
+		return err
 	case !verified.scope.includes(required):
-		return 0, newScopeError(verified.scope, required)
-	case required.isForFiles() && !verified.coversKey(volumeID, key):
-		return 0, rpc.Errorf(rpc.PermissionDenied, "%s token was issued for another file id", required)
+		return newScopeError(verified.scope, required)
+	case !verified.coversKey(volumeID, key):
+		return rpc.Errorf(rpc.PermissionDenied, "%s token was issued for another file id", required)
 	}
-	return verified.scope, nil
+	return nil
 }
 
 func newScopeError(actual, required Scope) error {

@@ -44,8 +44,10 @@ func TestDeleteTokenCoversOneFile(t *testing.T) {
 	} {
 		token, err := authority.NarrowDeleteToken(authority.IssueToken(ScopeAPI, time.Now().Add(time.Hour)), parse(own))
 		require.NoError(t, err)
-		require.NoError(t, authority.VerifyDeleteToken(token, parse(own)))
-		require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(authority.VerifyDeleteToken(token, parse(other))), other)
+		_, err = authority.IdentifyDeleter(token, parse(own))
+		require.NoError(t, err)
+		_, err = authority.IdentifyDeleter(token, parse(other))
+		require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(err), other)
 	}
 }
 

@@ -68,10 +68,14 @@ func (l Limits) Restrict(token string) string {
 	if l.MaxSize == 0 && len(l.ContentTypes) == 0 {
 		return token
 	}
+	return appendSignedSuffix(token, append(binary.BigEndian.AppendUint64(nil, uint64(l.MaxSize)), strings.Join(l.ContentTypes, ",")...))
+}
+
+func appendSignedSuffix(token string, suffix []byte) string {
 	var raw [tokenSize]byte
 	decodeToken(&raw, token)
 	encode := base64.RawURLEncoding.EncodeToString
-	encodedLimits := encode(append(binary.BigEndian.AppendUint64(nil, uint64(l.MaxSize)), strings.Join(l.ContentTypes, ",")...))
+	encodedLimits := encode(suffix)
 	mac := chainMAC([macSize]byte(raw[claimsSize:]), encodedLimits)
 	copy(raw[claimsSize:], mac[:])
 	return encode(raw[:]) + limitsSeparator + encodedLimits

@@ -80,7 +80,7 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 	}
 	var raw [tokenSize]byte
 	token, encodedLimits, isRestricted := strings.Cut(token, limitsSeparator)
-	if !decodeToken(&raw, token) || isRestricted && Scope(raw[1]) != scopeUpload {
+	if !decodeToken(&raw, token) || isRestricted && Scope(raw[1]) != scopeUpload && Scope(raw[1]) != scopeDelete {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "malformed token")
 	}
 	keyID := binary.BigEndian.Uint32(raw[2:])
@@ -102,14 +102,30 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 		firstKey:      binary.BigEndian.Uint32(raw[18:]) % fileid.KeyLimit,
 		extraKeyCount: raw[18],
 	}
-	now, expiry := time.Now().UTC(), time.Unix(c.expiresAt, 0).UTC()
-	if !c.scope.isForFiles() {
-		a.expiries.recordUse(c.scope, c.expiresAt, now)
+	return c, a.checkExpiry(c.scope, c.expiresAt, time.Now())
+}
+
+// checkExpiry also records the use of an authentic token.
+func (a *Authority) checkExpiry(scope Scope, expiresAtUnix int64, now time.Time) error {
+	now, expiry := now.UTC(), time.Unix(expiresAtUnix, 0).UTC()
+	if !scope.isForFiles() {
+		a.expiries.recordUse(scope, expiresAtUnix, now)
 	}
-	if overdue := now.Sub(expiry); overdue > 0 && (!c.scope.isForFiles() || overdue > MaxClockSkew) {
-		return c, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
+	if overdue := now.Sub(expiry); overdue > 0 && (!scope.isForFiles() || overdue > MaxClockSkew) {
+		return rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
-	return c, nil
+	return nil
+}
+
+// getStatedScope does not verify the token.
+func getStatedScope(token string) (scope Scope, isWellFormed bool) {
+	if scope, isNamed := parseNamedScope(token); isNamed {
+		return scope, true
+	}
+	var raw [tokenSize]byte
+	token, _, _ = strings.Cut(token, limitsSeparator)
+	isWellFormed = decodeToken(&raw, token)
+	return Scope(raw[1]), isWellFormed
 }
 
 // GetExpiry returns the expiry that a token states, or the Unix epoch. It does not verify the token.
@@ -121,17 +137,16 @@ func GetExpiry(token string) time.Time {
 
 // CheckFormat returns an error unless token has the form of a token without limits. It does not verify the token.
 func CheckFormat(token string) error {
-	if !decodeToken(new([tokenSize]byte), token) {
-		return rpc.Errorf(rpc.Unauthenticated, "malformed token of %d characters, expected the %d that \"smalti token\" prints", len(token), tokenLength)
+	if !IsNamedToken(token) && !decodeToken(new([tokenSize]byte), token) {
+		return rpc.Errorf(rpc.Unauthenticated, "malformed token of %d characters, expected the %d that \"smalti token\" prints, or a named token", len(token), tokenLength)
 	}
 	return nil
 }
 
 // CheckStatedScope returns nil if the scope that token states includes required. It does not verify the token.
 func CheckStatedScope(token string, required Scope) error {
-	var raw [tokenSize]byte
-	if decodeToken(&raw, token) && !Scope(raw[1]).includes(required) {
-		return newScopeError(Scope(raw[1]), required)
+	if scope, isWellFormed := getStatedScope(token); isWellFormed && !scope.includes(required) {
+		return newScopeError(scope, required)
 	}
 	return CheckFormat(token)
 }

@@ -22,13 +22,15 @@ type Role uint8
 const (
 	RoleAnonymous Role = iota
 	RoleAssigner
+	// RoleLimitedClient is limited to collections, so the handlers of its procedures call CheckCollection, as do those of RoleAssigner.
+	RoleLimitedClient
 	RoleClient
 	RoleAdmin
 	RoleNode
 )
 
 func (r Role) String() string {
-	return [...]string{"anonymous", "assigner", "client", "admin", "node"}[r]
+	return [...]string{"anonymous", "assigner", "limited client", "client", "admin", "node"}[r]
 }
 
 // Message is the part of vtprotobuf's generated code that this package uses.
@@ -132,11 +134,11 @@ func (r Responder[Response]) Context() context.Context { return r.call.session.c
 // Go runs task on another goroutine. An inline handler uses it for work that may block.
 func (r Responder[Response]) Go(task func()) { r.call.session.workers.Go(task) }
 
-// Role returns the privilege of the caller.
-func (r Responder[Response]) Role() Role { return r.call.session.role }
+// Role returns the privilege of the caller. In a procedure of RoleAnonymous, it is Grant.Role.
+func (r Responder[Response]) Role() Role { return r.call.role }
 
 // HandleInline registers a handler that runs on the connection's read goroutine,
-// in arrival order. It must not block.
+// in arrival order. It must not block. A call that waits for its Credential or for AuditCall continues on another goroutine.
 func (p Procedure[Request, Response]) HandleInline(server *Server, handle func(*Request, Responder[Response])) {
 	p.register(server, handle, false)
 }
@@ -153,7 +155,18 @@ func (p Procedure[Request, Response]) register(server *Server, handle func(*Requ
 			call.reply(nil, err)
 			return
 		}
-		handle(request, Responder[Response]{call})
+		responder := Responder[Response]{call}
+		if p.role != RoleAdmin || server.AuditCall == nil {
+			handle(request, responder)
+			return
+		}
+		responder.Go(func() {
+			if err := server.AuditCall(responder.Context(), p.name, request); err != nil {
+				call.reply(nil, err)
+			} else {
+				handle(request, responder)
+			}
+		})
 	}})
 }
 

@@ -29,6 +29,8 @@ const (
 // Grant is the privilege of a connection.
 type Grant struct {
 	Role Role
+	// Credential, if not nil, identifies the caller, and decides the calls that need a role above Role.
+	Credential Credential
 	// ExpiresAt, if not zero, is when the server closes the connection.
 	ExpiresAt time.Time
 	// Refusal, if not nil, answers the calls that need a higher role, to tell why the connection lacks it.
@@ -39,6 +41,8 @@ type Grant struct {
 type Server struct {
 	// SlowRequests, unless nil, gets the traces of clients' calls. Set it before the server serves.
 	SlowRequests *stagetrace.Recorder
+	// AuditCall, unless nil, precedes each call of RoleAdmin, and may refuse it. Set it before the server serves.
+	AuditCall func(ctx context.Context, procedure string, request any) error
 
 	clusterID string
 	authorize func(*http.Request) (Grant, error)
@@ -84,6 +88,9 @@ func checkRole(name string, required, actual Role) error {
 	if actual == RoleAnonymous {
 		code = Unauthenticated
 	}
+	if required == RoleLimitedClient {
+		required = RoleClient
+	}
 	return Errorf(code, "%s needs a credential with the role %s; the connection has the role %s", name, required, actual)
 }
 
@@ -116,6 +123,7 @@ type session struct {
 	ctx           context.Context
 	role          Role
 	refusal       error
+	credential    Credential
 	queue         *sendQueue
 	workers       *async.WorkerPool
 	callsInFlight atomic.Int32
@@ -123,9 +131,12 @@ type session struct {
 
 func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 	role := grant.Role
+	if grant.Credential != nil {
+		ctx = WithCredential(ctx, grant.Credential)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, queue: newSendQueue(), workers: s.workers}
+	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, credential: grant.Credential, queue: newSendQueue(), workers: s.workers}
 	go func() {
 		_ = peer.queue.writeTo(ctx, conn) // The client notices the closed connection.
 		cancel()
@@ -149,7 +160,7 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		if role != RoleNode && h.callID == 0 && h.tag != pingProcedure {
 			return
 		}
-		call := serverCall{session: peer, id: h.callID}
+		call := serverCall{session: peer, id: h.callID, role: role}
 		var payload []byte
 		if s.handlers[h.tag].recyclesPayload && size <= bufferpool.MaxLength {
 			call.recycled = bufferpool.Get(size)
@@ -192,16 +203,38 @@ func (s *Server) dispatch(call serverCall, h header, payload []byte) {
 		call.reply(nil, Errorf(Unimplemented, "this node does not serve procedure %d: it has another role, or an older version", h.tag))
 		return
 	}
-	if err := checkRole(target.name, target.role, peer.role); err != nil {
-		call.reply(nil, cmp.Or(peer.refusal, err))
+	if peer.credential == nil || target.role <= peer.role {
+		target.serveAs(peer.role, call, payload)
+	} else if caller, isIdentified := peer.credential.TryIdentify(); isIdentified {
+		target.serveAs(caller.Role, call, payload)
+	} else {
+		target.identifyAndServe(call, payload)
+	}
+}
+
+func (h handler) identifyAndServe(call serverCall, payload []byte) {
+	call.session.workers.Go(func() {
+		if caller, err := call.session.credential.Identify(); err != nil {
+			call.reply(nil, err)
+		} else {
+			h.serveAs(caller.Role, call, payload)
+		}
+	})
+}
+
+func (h handler) serveAs(role Role, call serverCall, payload []byte) {
+	if err := checkRole(h.name, h.role, role); err != nil {
+		call.reply(nil, cmp.Or(call.session.refusal, err))
 		return
 	}
-	target.serve(call, payload)
+	call.role = role
+	h.serve(call, payload)
 }
 
 type serverCall struct {
 	session *session
 	id      uint64
+	role    Role
 	// recycled, if not nil, is the payload, which reply releases.
 	recycled *bufferpool.Buffer
 }

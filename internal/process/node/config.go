@@ -52,6 +52,7 @@ type ProcessConfig struct {
 	GCHeadroom      config.Size   `group:"Process" default:"32MiB" help:"Garbage that may accumulate between collections, in addition to the size of the live heap."`
 	LogLevel        slog.Level    `group:"Process" default:"info" help:"debug, info, warn or error."`
 	AccessLog       string        `group:"Process" type:"path" placeholder:"FILE" help:"File that gets one line of JSON for each HTTP request. SIGHUP reopens it."`
+	AuditLog        string        `group:"Process" type:"path" placeholder:"FILE" help:"File that syncs one line of JSON before each delete and admin command. Default: standard error, without a sync."`
 	LogFormat       string        `group:"Process" default:"text" enum:"text,json" help:"text or json."`
 }
 

@@ -107,7 +107,7 @@ func (s *credentials) selectServerTLS(hello *tls.ClientHelloInfo) (*tls.Config, 
 }
 
 func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
-	if _, _, err := s.authority.InspectToken(token); err != nil && !errors.Is(err, auth.ErrExpired) { // The grant ends at the expiry.
+	if _, err := s.authority.InspectToken(token); err != nil && !errors.Is(err, auth.ErrExpired) { // The grant ends at the expiry.
 		go conn.Close() // Closing a TLS connection writes to it.
 	}
 }
@@ -115,7 +115,7 @@ func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
 // trackConnections wraps the handler that upgrades RPC connections and serves them until they close.
 func (s *credentials) trackConnections(upgrade http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if token := auth.GetToken(r); token != "" && s.authority.Enabled() {
+		if token := auth.GetToken(r); token != "" && s.authority.Enabled() && !auth.IsNamedToken(token) {
 			tracker := &hijackTracker{ResponseWriter: w, credentials: s, token: token}
 			defer func() { s.tokenConnections.Delete(tracker.conn) }()
 			w = tracker
@@ -155,26 +155,24 @@ const expiredTokenRecheckInterval = 5 * time.Second
 
 // authorizeConnection returns the privilege of an RPC connection.
 func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
-	if !s.authority.Enabled() || r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
-		return rpc.Grant{Role: rpc.RoleNode}, nil
+	token, caller := auth.GetToken(r), rpc.Caller{Name: rpc.AnonymousCaller, Role: rpc.RoleNode, Address: r.RemoteAddr}
+	switch {
+	case !s.authority.Enabled():
+		return rpc.Grant{Role: rpc.RoleNode, Credential: caller}, nil
+	case r.TLS != nil && len(r.TLS.VerifiedChains) > 0:
+		caller.Name = rpc.SystemCaller
+		return rpc.Grant{Role: rpc.RoleNode, Credential: caller}, nil
+	case auth.IsNamedToken(token):
+		return rpc.Grant{Role: rpc.RoleAnonymous, Credential: s.authority.NewNamedCredential(token, r.RemoteAddr)}, nil
 	}
-	token := auth.GetToken(r)
-	if token == "" {
-		return rpc.Grant{Role: rpc.RoleAnonymous}, nil
+	if caller.Role = rpc.RoleAnonymous; token == "" {
+		return rpc.Grant{Role: rpc.RoleAnonymous, Credential: caller}, nil
 	}
-	scope, expiresAt, err := s.authority.InspectToken(token)
+	identity, err := s.authority.InspectToken(token)
 	if errors.Is(err, auth.ErrExpired) {
 		// Reads need no token. The grant is short, because this node's clock may be wrong.
-		return rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: time.Now().Add(expiredTokenRecheckInterval), Refusal: err}, nil
+		return rpc.Grant{Role: rpc.RoleAnonymous, Credential: caller, ExpiresAt: time.Now().Add(expiredTokenRecheckInterval), Refusal: err}, nil
 	}
-	grant := rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: expiresAt}
-	switch scope {
-	case auth.ScopeAssign:
-		grant.Role = rpc.RoleAssigner
-	case auth.ScopeAPI:
-		grant.Role = rpc.RoleClient
-	case auth.ScopeAdmin:
-		grant.Role = rpc.RoleAdmin
-	}
-	return grant, err
+	identity.Address = r.RemoteAddr
+	return rpc.Grant{Role: identity.Role, Credential: identity.Caller, ExpiresAt: auth.GetExpiry(token)}, err
 }

@@ -16,9 +16,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
-// Environment is what a node provides to its Service. Only SourceAddress and ClientTLS may be nil.
+// Environment is what a node provides to its Service. Only SourceAddress, ClientTLS and Audit may be nil.
 type Environment struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -37,6 +38,8 @@ type Environment struct {
 	ClientTLS     *tls.Config
 	// Auth verifies tokens. The Service checks them on its own endpoints.
 	Auth *auth.Authority
+	// Audit has recorded each call of RPC that needs an admin token. The Service records its deletes.
+	Audit *audit.Log
 	// Admission has admitted each HTTP request before the Service gets it.
 	Admission *admission.Controller
 	// Version is the cluster version. The Service raises it when it learns of a higher one.

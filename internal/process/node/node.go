@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/httpserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/accesslog"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // refusalDelay is how long a shutdown still accepts requests, whose clients may have just been sent to this node.
@@ -36,6 +38,8 @@ type Node struct {
 	NewService func(Environment) (Service, error)
 	// Reload makes the node read its certificates and token keys at once, and reopen its access log.
 	Reload <-chan os.Signal
+	// AuditOutput gets the audit log if Config.AuditLog is empty. nil discards it.
+	AuditOutput io.Writer
 	// Listen, if not nil, replaces the TCP listener. The node then opens no socket of the kernel.
 	Listen func() (net.Listener, error)
 
@@ -71,6 +75,10 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		defer n.accessLog.Close()
 	}
+	auditLog, err := n.openAuditLog(registry)
+	if err != nil {
+		return err
+	}
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
 		Zone:          n.Config.Zone,
@@ -83,6 +91,7 @@ func (n *Node) Run(ctx context.Context) error {
 		HTTP:          newHTTPClient(source, clientTLS),
 		SourceAddress: source,
 		ClientTLS:     clientTLS,
+		Audit:         auditLog,
 		Auth:          &n.credentials.authority,
 		Admission: admission.NewController(admission.Config{
 			MaxConnections: n.fitMaxConnections(), ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
@@ -90,7 +99,8 @@ func (n *Node) Run(ctx context.Context) error {
 		}),
 		AuthorizeConnection: n.credentials.authorizeConnection,
 	}
-	environment.RPC.SlowRequests = &n.slowRequests
+	environment.RPC.SlowRequests, environment.RPC.AuditCall = &n.slowRequests, auditLog.RecordCall
+	environment.Auth.MayHaveOlderPeers = func() bool { return environment.Version.Get() < version.Cluster4 }
 	defer environment.HTTP.CloseIdleConnections()
 	defer environment.Peers.Close()
 	defer environment.RPC.Close()
@@ -98,6 +108,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	environment.Auth.FollowNamedTokens((&namedTokenSource{service: service, peers: environment.Peers, addresses: n.Config.Metadata}).fetchTokens)
 	h := &handler{
 		service: service, authorizer: environment.Auth, corsOrigins: n.Config.CORSOrigins, clusterID: n.Config.ClusterID,
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
@@ -192,6 +203,16 @@ func (n *Node) drain(h *handler, endpoints []endpoint) {
 		})
 	}
 	shutdowns.Wait()
+}
+
+func (n *Node) openAuditLog(registerer prometheus.Registerer) (*audit.Log, error) {
+	switch {
+	case n.Config.AuditLog != "":
+		return audit.OpenFileLog(n.Config.AuditLog, registerer)
+	case n.AuditOutput != nil:
+		return audit.NewStreamLog(n.AuditOutput, registerer), nil
+	}
+	return nil, nil
 }
 
 func (n *Node) newRegistry() *prometheus.Registry {

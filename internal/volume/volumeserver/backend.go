@@ -18,11 +18,13 @@ func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
 }
 
 // AuthorizeDelete implements blobapi.Backend.
-func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) error {
-	if err := s.auth.VerifyDeleteToken(auth.GetToken(r), id); err != nil {
-		return err
+func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) (context.Context, error) {
+	identity, err := s.auth.IdentifyDeleter(auth.GetToken(r), id)
+	if err != nil {
+		return nil, err
 	}
-	return s.checkDeletable(r.Context(), id, "")
+	identity.Address = r.RemoteAddr
+	return s.authorizeCallers(r.Context(), id, "", auth.Callers{identity.Caller})
 }
 
 // SaveFile implements blobapi.Backend.

@@ -20,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/seaweed/serve"
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
@@ -39,6 +40,7 @@ import (
 type Server struct {
 	config  Config
 	auth    *auth.Authority
+	audit   *audit.Log
 	disks   *diskset.Set
 	session *metaclient.Session
 	// Reads have memory of their own, which uploads cannot take.
@@ -75,7 +77,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		config: config, disks: disks, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
+		config: config, disks: disks, auth: environment.Auth, audit: environment.Audit, readCache: readcache.New(config.ReadCacheSize),
 		uploadBuffers: uploadBuffers, readBuffers: bufferpool.NewBudget(config.getReadMemory()),
 	}
 	environment.Admission.WatchReadMemory(s.readBuffers)

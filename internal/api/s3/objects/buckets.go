@@ -11,6 +11,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 const (
@@ -96,7 +97,7 @@ func (s *Session) CreateBucket(ctx context.Context, name, region string) error {
 // ConfigureBucket ignores change.BucketId.
 func (s *Session) ConfigureBucket(ctx context.Context, name string, change *schema.ConfigureBucket) error {
 	defer s.store.buckets.setRow(name, nil)
-	_, _, err := s.updateBucket(ctx, name, func(bucketID uint64) *schema.Operation {
+	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "ConfigureBucket", Bucket: name, Details: audit.DescribeMessage(change)}, func(bucketID uint64) *schema.Operation {
 		change := proto.CloneOf(change)
 		change.BucketId = bucketID
 		return &schema.Operation{Kind: &schema.Operation_ConfigureBucket{ConfigureBucket: change}}
@@ -107,7 +108,7 @@ func (s *Session) ConfigureBucket(ctx context.Context, name string, change *sche
 // DeleteBucket deletes a bucket without objects, and aborts its uploads.
 func (s *Session) DeleteBucket(ctx context.Context, name string) error {
 	defer s.store.buckets.setRow(name, nil)
-	_, _, err := s.updateBucket(ctx, name, func(bucketID uint64) *schema.Operation {
+	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "DeleteBucket", Bucket: name}, func(bucketID uint64) *schema.Operation {
 		return &schema.Operation{Kind: &schema.Operation_DeleteBucket{DeleteBucket: &schema.DeleteBucket{BucketId: bucketID}}}
 	})
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // UploadPath names a multipart upload.
@@ -85,7 +86,7 @@ func (s *Session) AbortUpload(ctx context.Context, upload UploadPath) error {
 	if err := upload.checkFormat(); err != nil {
 		return err
 	}
-	_, _, err := s.updateBucket(ctx, upload.Bucket, func(bucketID uint64) *schema.Operation {
+	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "AbortUpload", Bucket: upload.Bucket, Key: upload.Key}, func(bucketID uint64) *schema.Operation {
 		return &schema.Operation{Kind: &schema.Operation_AbortUpload{AbortUpload: &schema.AbortUpload{Upload: upload.newRef(bucketID)}}}
 	})
 	return err

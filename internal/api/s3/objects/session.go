@@ -26,6 +26,9 @@ var errAnonymous = s3error.AccessDenied.Errorf("the request is not signed, and o
 
 // Session performs the operations of one request, with the permissions of its access key.
 type Session struct {
+	// RemoteAddress is for the audit log.
+	RemoteAddress string
+
 	store *Store
 	// accessKey and verifySecret are nil in an anonymous session.
 	accessKey    *schema.AccessKey

@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 // maxAttemptCount bounds the repetitions of an operation whose rows keep changing.
@@ -45,6 +46,8 @@ type Config struct {
 	UploadBuffers *bufferpool.Budget
 	// IndexTimeout bounds each call of the index, with its retries.
 	IndexTimeout time.Duration
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 // Store is safe for concurrent use.

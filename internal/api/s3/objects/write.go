@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
 
 const (
@@ -134,6 +135,13 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 		}
 	}
 	return s.runInBucket(ctx, bucketName, permitWrite, func(bucket *Bucket) (err error) {
+		events := make([]audit.Event, len(pending))
+		for index, deletion := range pending {
+			events[index] = audit.Event{Action: "DeleteObject", Bucket: bucketName, Key: deletion.Key}
+		}
+		if err := s.recordEvents(ctx, events...); err != nil {
+			return err
+		}
 		pending, err = s.applyDeletions(ctx, bucket.Id, pending)
 		return err
 	})

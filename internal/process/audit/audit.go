@@ -1,0 +1,167 @@
+// Package audit writes one line of JSON for each delete and admin command, before it is executed. No upload or read waits for it.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// maxPendingBytes bounds the records that wait for a blocked output.
+const maxPendingBytes = 16 << 20
+
+var errQueueFull = fmt.Errorf("%d bytes of records are waiting", maxPendingBytes)
+
+// Event is what a caller has been authorized to do. Only Action is required.
+type Event struct {
+	Action     string `json:"action"`
+	Collection string `json:"collection,omitempty"`
+	File       string `json:"file,omitempty"`
+	Bucket     string `json:"bucket,omitempty"`
+	Key        string `json:"key,omitempty"`
+	// Details is encoded as JSON.
+	Details any `json:"details,omitempty"`
+}
+
+type record struct {
+	Time    time.Time `json:"time"`
+	Message string    `json:"msg"`
+	Caller  string    `json:"caller"`
+	Address string    `json:"address,omitempty"`
+	Gateway string    `json:"gateway,omitempty"`
+	Event
+}
+
+type batch struct {
+	lines     []byte
+	callbacks []func(struct{}, error)
+}
+
+// Log is safe for concurrent use. A nil Log records nothing.
+type Log struct {
+	write func([]byte) error
+	// isRequired makes Record fail with its output.
+	isRequired   bool
+	batches      async.Coalescer[batch]
+	pendingBytes atomic.Int64
+	failureCount prometheus.Counter
+	// mayEndInLine is set after a failed write. Only writeBatch uses it.
+	mayEndInLine bool
+}
+
+func newLog(write func([]byte) error, registerer prometheus.Registerer) *Log {
+	l := &Log{write: write, failureCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "smalti_audit_log_failures_total", Help: "Deletes and admin commands whose audit records could not be written.",
+	})}
+	l.batches.MaxInFlight, l.batches.Process = 1, l.writeBatch
+	return l
+}
+
+// NewStreamLog returns a log whose callers wait for output, but continue if it is blocked or closed.
+func NewStreamLog(output io.Writer, registerer prometheus.Registerer) *Log {
+	return newLog(func(lines []byte) error {
+		_, err := output.Write(lines)
+		return err
+	}, registerer)
+}
+
+// OpenFileLog returns a log whose callers fail unless their records are synced. It opens path
+// for each batch, so a rotation only renames the file. Only its owner can read the file, because it has file ids.
+func OpenFileLog(path string, registerer prometheus.Registerer) (*Log, error) {
+	l := newLog(func(lines []byte) error {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(lines)
+		return errors.Join(err, file.Sync(), file.Close())
+	}, registerer)
+	l.isRequired = true
+	if err := l.write(nil); err != nil {
+		return nil, fmt.Errorf("--audit-log: %w", err)
+	}
+	return l, nil
+}
+
+// Record writes events in the name of the caller of ctx. If it fails, they must not be executed.
+func (l *Log) Record(ctx context.Context, events ...Event) error {
+	if l == nil || len(events) == 0 {
+		return nil
+	}
+	caller, err := rpc.IdentifyCaller(ctx)
+	if err != nil {
+		return err
+	}
+	timeout := timeouts.Ping
+	if l.isRequired {
+		timeout = timeouts.Request
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := async.Await(ctx, func(done func(struct{}, error)) { l.queueRecords(caller, events, done) }); err != nil && l.isRequired {
+		return rpc.Errorf(rpc.Unavailable, "write the audit log: %v", err)
+	}
+	return nil
+}
+
+// RecordSystemEvents does not block, and reports a failure only in the metric, so that files expire on time.
+func (l *Log) RecordSystemEvents(events ...Event) {
+	if l != nil && len(events) > 0 {
+		l.queueRecords(rpc.Caller{Name: rpc.SystemCaller}, events, func(struct{}, error) {})
+	}
+}
+
+func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}, error)) {
+	lines, err := encodeRecords(caller, events)
+	if err == nil && l.pendingBytes.Load() >= maxPendingBytes {
+		err = errQueueFull
+	}
+	if err != nil {
+		l.failureCount.Inc()
+		done(struct{}{}, err)
+		return
+	}
+	l.pendingBytes.Add(int64(len(lines)))
+	l.batches.Join(func(next *batch) {
+		next.lines, next.callbacks = append(next.lines, lines...), append(next.callbacks, done)
+	})
+}
+
+func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {
+	now := time.Now().UTC()
+	for _, event := range events {
+		line, err := json.Marshal(record{now, "audit", caller.Name, caller.Address, caller.Gateway, event})
+		if err != nil {
+			return nil, err
+		}
+		lines = append(append(lines, line...), '\n')
+	}
+	return lines, nil
+}
+
+func (l *Log) writeBatch(b *batch) {
+	lines := b.lines
+	if l.mayEndInLine {
+		lines = append([]byte{'\n'}, lines...)
+	}
+	err := l.write(lines)
+	l.pendingBytes.Add(-int64(len(b.lines)))
+	if l.mayEndInLine = err != nil; err != nil {
+		l.failureCount.Add(float64(len(b.callbacks)))
+	}
+	for _, callback := range b.callbacks {
+		callback(struct{}{}, err)
+	}
+}
