@@ -21,8 +21,8 @@ const (
 
 func newClusterForRestore(t *testing.T) *metadatatest.Cluster {
 	c := metadatatest.New(t)
-	c.Reserve(firstVolumeID)
 	c.AddServers(4, 1<<30)
+	c.Reserve(firstVolumeID)
 	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}))
 	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster4), CheckedIndex: c.Index()}))
 	return c
