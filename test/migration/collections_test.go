@@ -61,6 +61,7 @@ func testImportedCollections(t *testing.T, s *site) {
 	s.runImport(t, 0, directory)
 	require.Contains(t, string(s.RunCommand("admin", "collection", "list")), "avatars")
 	s.requireFiles(t, map[string]string{ids["avatars"]: "avatars"})
+	require.ElementsMatch(t, []string{ids["avatars"], ids["other avatars"]}, strings.Fields(string(s.RunCommand("ls", "--collection", "avatars", "--allow-incomplete"))))
 
 	key := strings.TrimSpace(string(s.RunCommand("admin", "collection", "key", "passports")))
 	signToken := func(id string, lifetime time.Duration) string {

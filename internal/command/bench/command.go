@@ -20,6 +20,7 @@ type Command struct {
 	Protocol    string        `default:"client" enum:"client,client-http,http,seaweedfs" help:"client: the Go client. client-http: the same, with content over HTTP. http: a plain HTTP client. seaweedfs: that HTTP client against SeaweedFS, with fsync=true."`
 	Mix         Mix           `default:"upload" help:"Operations with optional weights, such as upload=20,read=20,delete=1. One of assign, upload, read, range, lookup, delete."`
 	Sizes       Sizes         `default:"4KiB" help:"File sizes or log-uniform ranges with optional weights, such as 1KiB-16KiB=99,1MiB=1."`
+	Collection  string        `env:"-" placeholder:"NAME" help:"Collection of the uploads. Reads need a public one."`
 	Rate        int           `help:"Operations per second, in an open loop. 0 runs a closed loop."`
 	Concurrency int           `help:"Limit of operations in flight (default: 256 in a closed loop, 4096 in an open loop)."`
 	Connections int           `help:"Limit of HTTP connections to each node (default: none in a closed loop, 512 in an open loop)."`

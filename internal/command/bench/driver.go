@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net/url"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -41,9 +42,13 @@ func (c *Command) openDriver(config client.Config) (_ driver, suffixLength int, 
 	if c.Rate > 0 {
 		maxConnections = openLoopConnections
 	}
+	assignQuery := ""
+	if c.Collection != "" {
+		assignQuery = "?collection=" + url.QueryEscape(c.Collection)
+	}
 	options := httpOptions{
 		isMultipart: c.Multipart, isSeaweedFS: c.Protocol == "seaweedfs", obeysRetryAfter: c.RetryAfter,
-		maxConnections: cmp.Or(c.Connections, maxConnections),
+		maxConnections: cmp.Or(c.Connections, maxConnections), assignQuery: assignQuery,
 	}
 	switch c.Protocol {
 	case "seaweedfs":
@@ -53,7 +58,10 @@ func (c *Command) openDriver(config client.Config) (_ driver, suffixLength int, 
 	}
 	config.HTTPOnly = c.Protocol == "client-http"
 	store, err := client.New(config)
-	return clientDriver{store}, smaltiSuffixLength, err
+	if err != nil {
+		return nil, 0, err
+	}
+	return clientDriver{store.WithCollection(c.Collection)}, smaltiSuffixLength, nil
 }
 
 type clientDriver struct{ *client.Client }

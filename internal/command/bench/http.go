@@ -45,6 +45,7 @@ type httpDriver struct {
 type httpOptions struct {
 	isMultipart, isSeaweedFS, obeysRetryAfter bool
 	maxConnections                            int // For each host.
+	assignQuery                               string
 }
 
 func newHTTPDriver(config client.Config, options httpOptions) *httpDriver {
@@ -178,7 +179,7 @@ type assignReply struct{ FID, URL, Auth string }
 
 func (d *httpDriver) assign(ctx context.Context) (string, error) {
 	var reply assignReply
-	err := d.askMetadata(ctx, "/dir/assign", &reply)
+	err := d.askMetadata(ctx, "/dir/assign"+d.assignQuery, &reply)
 	return reply.FID, err
 }
 
@@ -186,7 +187,7 @@ func (d *httpDriver) upload(ctx context.Context, f *file) (int64, error) {
 	var reply struct{ Size int64 }
 	err := retry(ctx, func(bool) error {
 		var assigned assignReply
-		if err := d.askMetadata(ctx, "/dir/assign", &assigned); err != nil {
+		if err := d.askMetadata(ctx, "/dir/assign"+d.assignQuery, &assigned); err != nil {
 			return err
 		}
 		f.id, f.address = assigned.FID, assigned.URL

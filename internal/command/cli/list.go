@@ -18,6 +18,7 @@ import (
 type ListCommand struct {
 	Except          []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated, and needs --candidates."`
 	Candidates      string   `env:"-" type:"rawpath" placeholder:"FILE" help:"List only the files in this output of an earlier ls, which has ended before the export of the --except lists began."`
+	Collection      *string  `env:"-" placeholder:"NAME" help:"List only the files of this collection."`
 	Uncommitted     bool     `env:"-" xor:"kind" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
 	WithoutHolder   bool     `env:"-" xor:"kind" help:"List only the files of which no replica has a proven copy, apart from disks that are declared lost. Imported files are omitted."`
 	AllowIncomplete bool     `env:"-" help:"Exit with 0 although the list may lack files."`
@@ -50,6 +51,9 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var filter listFilter
+	if filter.collection, err = c.findCollection(ctx, s); err != nil {
+		return err
+	}
 	if filter.omitted, err = c.readOmittedFiles(listing.Settings); err != nil {
 		return err
 	}
@@ -66,7 +70,11 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, `Imported files are omitted until "smalti admin finish-import": any of them may be a chunk of a file that is not imported yet.`)
 	default:
 		gaps.addUnswitchedVolumes(listing.Settings, listing.Imports)
-		if err := listImportedFiles(ctx, &c.Connection, listing.Imports, filter); err != nil {
+		imports, err := filter.selectImports(ctx, s, listing.Imports)
+		if err != nil {
+			return err
+		}
+		if err := listImportedFiles(ctx, &c.Connection, imports, filter); err != nil {
 			return err
 		}
 	}
@@ -83,7 +91,7 @@ func (c *ListCommand) listNativeFiles(ctx context.Context, s *session, filter li
 		procedure = protocol.ListUncommittedFiles
 	}
 	var text []byte
-	for request := (&protocol.ListFilesRequest{OmitsHeldFiles: c.WithoutHolder}); ; text = text[:0] {
+	for request := (&protocol.ListFilesRequest{OmitsHeldFiles: c.WithoutHolder, Collection: filter.collection}); ; text = text[:0] {
 		page, err := callProcedure(ctx, s, procedure, request)
 		if err != nil {
 			return err

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
@@ -21,6 +23,43 @@ const orphanProcedure = `save the output of "smalti ls" (with the same --uncommi
 type listFilter struct {
 	// candidates is nil if every file is one.
 	candidates, omitted *fileSet
+	// collection is nil for all that are not reserved.
+	collection *string
+}
+
+// findCollection returns listFilter.collection. A misspelled name must not pass for an empty collection.
+func (c *ListCommand) findCollection(ctx context.Context, s *session) (*string, error) {
+	if c.Collection == nil {
+		return nil, nil
+	} else if strings.TrimSpace(*c.Collection) == "" {
+		return nil, MarkUsageError(fmt.Errorf("--collection is empty; the default collection is named %q", collection.DefaultName))
+	}
+	name, err := collection.ParseName(*c.Collection)
+	if err != nil {
+		return nil, MarkUsageError(err)
+	}
+	listed, err := callProcedure(ctx, s, protocol.ListCollections, new(protocol.Empty))
+	if err == nil && !slices.ContainsFunc(listed.Collections, func(status *protocol.CollectionStatus) bool { return status.Settings.Name == name }) {
+		return nil, MarkUsageError(fmt.Errorf("collection %q does not exist", name))
+	}
+	return &name, err
+}
+
+// selectImports returns those of imports that are in the filter's collection.
+func (f listFilter) selectImports(ctx context.Context, s *session, imports []*protocol.ImportSummary) (selected []*protocol.ImportSummary, _ error) {
+	if f.collection == nil {
+		return imports, nil
+	}
+	for _, summary := range imports {
+		imported, err := callProcedure(ctx, s, protocol.LookupImport, &protocol.LookupImportRequest{Source: summary.Volume})
+		if err != nil {
+			return nil, err
+		}
+		if imported.State.GetClass().GetCollection() == *f.collection {
+			selected = append(selected, summary)
+		}
+	}
+	return selected, nil
 }
 
 func (f listFilter) includesFile(id fileid.ID) bool {
