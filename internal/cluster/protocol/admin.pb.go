@@ -74,6 +74,7 @@ type ClusterStatus struct {
 	MigrationError string `protobuf:"bytes,40,opt,name=migration_error,json=migrationError,proto3" json:"migration_error,omitempty"`
 	// The collections that have a volume, sorted by name.
 	Collections   []*CollectionStatus `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
+	Encoding      *EncodingStatus     `protobuf:"bytes,70,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,8 +298,15 @@ func (x *ClusterStatus) GetCollections() []*CollectionStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetEncoding() *EncodingStatus {
+	if x != nil {
+		return x.Encoding
+	}
+	return nil
+}
+
 // Redundancy divides the degraded volumes that have live files by their copies: the
-// available replicas that are not known to lack a file.
+// available replicas that are not known to lack a file. An encoded volume has at most one more copy than spare shards.
 type Redundancy struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	NoCopyVolumeCount  uint64                 `protobuf:"varint,1,opt,name=no_copy_volume_count,json=noCopyVolumeCount,proto3" json:"no_copy_volume_count,omitempty"`
@@ -310,8 +318,10 @@ type Redundancy struct {
 	SharedDomainVolumeCount uint64 `protobuf:"varint,5,opt,name=shared_domain_volume_count,json=sharedDomainVolumeCount,proto3" json:"shared_domain_volume_count,omitempty"`
 	// Two verified copies, and a third in maintenance. These do not count as degraded.
 	MaintenanceVolumeCount uint64 `protobuf:"varint,20,opt,name=maintenance_volume_count,json=maintenanceVolumeCount,proto3" json:"maintenance_volume_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Three verified copies, but a shard is missing, unreachable or not verified.
+	MissingShardVolumeCount uint64 `protobuf:"varint,70,opt,name=missing_shard_volume_count,json=missingShardVolumeCount,proto3" json:"missing_shard_volume_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Redundancy) Reset() {
@@ -382,6 +392,13 @@ func (x *Redundancy) GetSharedDomainVolumeCount() uint64 {
 func (x *Redundancy) GetMaintenanceVolumeCount() uint64 {
 	if x != nil {
 		return x.MaintenanceVolumeCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetMissingShardVolumeCount() uint64 {
+	if x != nil {
+		return x.MissingShardVolumeCount
 	}
 	return 0
 }
@@ -525,7 +542,7 @@ func (x *ServerStatus) GetIsIsolated() bool {
 
 type DrainStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replicas that have not left yet. The drain is complete at 0.
+	// The replicas and shards that have not left yet. The drain is complete at 0.
 	RemainingCount uint32 `protobuf:"varint,1,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
 	MovingCount    uint32 `protobuf:"varint,2,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`
 	// Why none of them can move, or empty.
@@ -611,6 +628,7 @@ type DiskDetail struct {
 	Reason string     `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// As in DiskStatus.
 	UnknownBytes  uint64 `protobuf:"varint,11,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,70,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,15 +740,24 @@ func (x *DiskDetail) GetUnknownBytes() uint64 {
 	return 0
 }
 
+func (x *DiskDetail) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // Move is a replica that is being copied, or would be.
 type Move struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// Server addresses.
-	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Target        string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	Source      string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Target      string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	SizeBytes   uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// Set instead of volume if the shards of this group move.
+	Group         uint32 `protobuf:"varint,70,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +823,13 @@ func (x *Move) GetSizeBytes() uint64 {
 func (x *Move) GetCopiedBytes() uint64 {
 	if x != nil {
 		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *Move) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
 	}
 	return 0
 }
@@ -992,8 +1026,12 @@ type VolumeDetail struct {
 	LiveFileCount    uint32                 `protobuf:"varint,4,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"`
 	DeletedFileCount uint32                 `protobuf:"varint,5,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
 	Replicas         []*ReplicaDetail       `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Stripe           *StripeDetail          `protobuf:"bytes,70,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	IsBeingEncoded   bool                   `protobuf:"varint,71,opt,name=is_being_encoded,json=isBeingEncoded,proto3" json:"is_being_encoded,omitempty"`
+	// How many more disks can fail, whichever they are, before the content of a file is lost; -1 if some is unavailable now.
+	TolerableFailureCount int32 `protobuf:"varint,72,opt,name=tolerable_failure_count,json=tolerableFailureCount,proto3" json:"tolerable_failure_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *VolumeDetail) Reset() {
@@ -1068,6 +1106,27 @@ func (x *VolumeDetail) GetReplicas() []*ReplicaDetail {
 	return nil
 }
 
+func (x *VolumeDetail) GetStripe() *StripeDetail {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *VolumeDetail) GetIsBeingEncoded() bool {
+	if x != nil {
+		return x.IsBeingEncoded
+	}
+	return false
+}
+
+func (x *VolumeDetail) GetTolerableFailureCount() int32 {
+	if x != nil {
+		return x.TolerableFailureCount
+	}
+	return 0
+}
+
 type ReplicaDetail struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1086,7 +1145,9 @@ type ReplicaDetail struct {
 	Replaces   uint32 `protobuf:"varint,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Compacting bool   `protobuf:"varint,10,opt,name=compacting,proto3" json:"compacting,omitempty"`
 	// Its server has not compared it since a start, or its disk is slow, so it may lack more files.
-	Unverified    bool `protobuf:"varint,11,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Unverified bool `protobuf:"varint,11,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// It has the index of the stripe instead of the files.
+	IsIndex       bool `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1262,13 @@ func (x *ReplicaDetail) GetCompacting() bool {
 func (x *ReplicaDetail) GetUnverified() bool {
 	if x != nil {
 		return x.Unverified
+	}
+	return false
+}
+
+func (x *ReplicaDetail) GetIsIndex() bool {
+	if x != nil {
+		return x.IsIndex
 	}
 	return false
 }
@@ -1666,9 +1734,11 @@ func (x *CompactRequest) GetTargets() []*CompactionTarget {
 
 // CompactionTarget is a volume whose replicas are each due until they have finished a grant after last_grant.
 type CompactionTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	LastGrant     uint64                 `protobuf:"varint,2,opt,name=last_grant,json=lastGrant,proto3" json:"last_grant,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	LastGrant uint64                 `protobuf:"varint,2,opt,name=last_grant,json=lastGrant,proto3" json:"last_grant,omitempty"`
+	// A stripe with a lower number is due until it has been replaced.
+	NextStripe    uint32 `protobuf:"varint,70,opt,name=next_stripe,json=nextStripe,proto3" json:"next_stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1783,13 @@ func (x *CompactionTarget) GetVolume() uint32 {
 func (x *CompactionTarget) GetLastGrant() uint64 {
 	if x != nil {
 		return x.LastGrant
+	}
+	return 0
+}
+
+func (x *CompactionTarget) GetNextStripe() uint32 {
+	if x != nil {
+		return x.NextStripe
 	}
 	return 0
 }
@@ -1810,7 +1887,9 @@ type PauseRequest struct {
 	// Also pauses the removal of empty volumes.
 	Compaction *bool `protobuf:"varint,1,opt,name=compaction,proto3,oneof" json:"compaction,omitempty"`
 	// Pauses the replacement of lost replicas, drains and rebalancing.
-	Repair        *bool `protobuf:"varint,2,opt,name=repair,proto3,oneof" json:"repair,omitempty"`
+	Repair *bool `protobuf:"varint,2,opt,name=repair,proto3,oneof" json:"repair,omitempty"`
+	// Pauses new encodings, and the replacement of full replicas by index replicas. From cluster version 4 on.
+	Encoding      *bool `protobuf:"varint,70,opt,name=encoding,proto3,oneof" json:"encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,11 +1938,19 @@ func (x *PauseRequest) GetRepair() bool {
 	return false
 }
 
+func (x *PauseRequest) GetEncoding() bool {
+	if x != nil && x.Encoding != nil {
+		return *x.Encoding
+	}
+	return false
+}
+
 var File_internal_cluster_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf1\t\n" +
+	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/encoding.proto\x1a(internal/cluster/protocol/metadata.proto\"\xae\n" +
+	"\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1896,7 +1983,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
 	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\x12'\n" +
 	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\x12C\n" +
-	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\"\xd2\x02\n" +
+	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\x12;\n" +
+	"\bencoding\x18F \x01(\v2\x1f.smalti.protocol.EncodingStatusR\bencoding\"\x8f\x03\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
@@ -1904,7 +1992,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
 	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
 	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\x128\n" +
-	"\x18maintenance_volume_count\x18\x14 \x01(\x04R\x16maintenanceVolumeCount\"\xca\x03\n" +
+	"\x18maintenance_volume_count\x18\x14 \x01(\x04R\x16maintenanceVolumeCount\x12;\n" +
+	"\x1amissing_shard_volume_count\x18F \x01(\x04R\x17missingShardVolumeCount\"\xca\x03\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1926,7 +2015,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +
 	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x04 \x01(\x04R\tkeptBytes\"\xea\x02\n" +
+	"kept_bytes\x18\x04 \x01(\x04R\tkeptBytes\"\x8b\x03\n" +
 	"\n" +
 	"DiskDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1941,14 +2030,17 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x06health\x18\t \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12#\n" +
-	"\runknown_bytes\x18\v \x01(\x04R\funknownBytes\"\x90\x01\n" +
+	"\runknown_bytes\x18\v \x01(\x04R\funknownBytes\x12\x1f\n" +
+	"\vshard_count\x18F \x01(\rR\n" +
+	"shardCount\"\xa6\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\"\x80\x01\n" +
+	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12\x14\n" +
+	"\x05group\x18F \x01(\rR\x05group\"\x80\x01\n" +
 	"\n" +
 	"Compaction\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
@@ -1962,14 +2054,17 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\fafter_volume\x18\x03 \x01(\rR\vafterVolume\"h\n" +
 	"\x19ListVolumeDetailsResponse\x127\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeDetailR\avolumes\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x8e\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa7\x03\n" +
 	"\fVolumeDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12(\n" +
 	"\x10size_limit_bytes\x18\x03 \x01(\x04R\x0esizeLimitBytes\x12&\n" +
 	"\x0flive_file_count\x18\x04 \x01(\rR\rliveFileCount\x12,\n" +
 	"\x12deleted_file_count\x18\x05 \x01(\rR\x10deletedFileCount\x12:\n" +
-	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\"\xeb\x02\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\x125\n" +
+	"\x06stripe\x18F \x01(\v2\x1d.smalti.protocol.StripeDetailR\x06stripe\x12(\n" +
+	"\x10is_being_encoded\x18G \x01(\bR\x0eisBeingEncoded\x126\n" +
+	"\x17tolerable_failure_count\x18H \x01(\x05R\x15tolerableFailureCount\"\x86\x03\n" +
 	"\rReplicaDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
@@ -1988,7 +2083,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"compacting\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\v \x01(\bR\n" +
-	"unverified\"\xc8\x01\n" +
+	"unverified\x12\x19\n" +
+	"\bis_index\x18F \x01(\bR\aisIndex\"\xc8\x01\n" +
 	"\x04Plan\x12+\n" +
 	"\x05moves\x18\x01 \x03(\v2\x15.smalti.protocol.MoveR\x05moves\x12\x1d\n" +
 	"\n" +
@@ -2020,25 +2116,29 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12*\n" +
 	"\x11min_garbage_ratio\x18\x02 \x01(\x01R\x0fminGarbageRatio\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12;\n" +
-	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\"I\n" +
+	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\"j\n" +
 	"\x10CompactionTarget\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1d\n" +
 	"\n" +
-	"last_grant\x18\x02 \x01(\x04R\tlastGrant\"\xc0\x02\n" +
+	"last_grant\x18\x02 \x01(\x04R\tlastGrant\x12\x1f\n" +
+	"\vnext_stripe\x18F \x01(\rR\n" +
+	"nextStripe\"\xc0\x02\n" +
 	"\x0fCompactResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12#\n" +
 	"\rgarbage_bytes\x18\x02 \x01(\x04R\fgarbageBytes\x12=\n" +
 	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\x12;\n" +
 	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\x12!\n" +
 	"\ffailed_count\x18\x05 \x01(\rR\vfailedCount\x12@\n" +
-	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"j\n" +
+	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"\x98\x01\n" +
 	"\fPauseRequest\x12#\n" +
 	"\n" +
 	"compaction\x18\x01 \x01(\bH\x00R\n" +
 	"compaction\x88\x01\x01\x12\x1b\n" +
-	"\x06repair\x18\x02 \x01(\bH\x01R\x06repair\x88\x01\x01B\r\n" +
+	"\x06repair\x18\x02 \x01(\bH\x01R\x06repair\x88\x01\x01\x12\x1f\n" +
+	"\bencoding\x18F \x01(\bH\x02R\bencoding\x88\x01\x01B\r\n" +
 	"\v_compactionB\t\n" +
-	"\a_repairB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\a_repairB\v\n" +
+	"\t_encodingB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_admin_proto_rawDescOnce sync.Once
@@ -2076,9 +2176,11 @@ var file_internal_cluster_protocol_admin_proto_goTypes = []any{
 	(*CompactResponse)(nil),           // 19: smalti.protocol.CompactResponse
 	(*PauseRequest)(nil),              // 20: smalti.protocol.PauseRequest
 	(*CollectionStatus)(nil),          // 21: smalti.protocol.CollectionStatus
-	(*Location)(nil),                  // 22: smalti.protocol.Location
-	(DiskHealth)(0),                   // 23: smalti.protocol.DiskHealth
-	(VolumeState)(0),                  // 24: smalti.protocol.VolumeState
+	(*EncodingStatus)(nil),            // 22: smalti.protocol.EncodingStatus
+	(*Location)(nil),                  // 23: smalti.protocol.Location
+	(DiskHealth)(0),                   // 24: smalti.protocol.DiskHealth
+	(VolumeState)(0),                  // 25: smalti.protocol.VolumeState
+	(*StripeDetail)(nil),              // 26: smalti.protocol.StripeDetail
 }
 var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	2,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
@@ -2086,23 +2188,25 @@ var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	5,  // 2: smalti.protocol.ClusterStatus.moves:type_name -> smalti.protocol.Move
 	6,  // 3: smalti.protocol.ClusterStatus.compactions:type_name -> smalti.protocol.Compaction
 	21, // 4: smalti.protocol.ClusterStatus.collections:type_name -> smalti.protocol.CollectionStatus
-	22, // 5: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
-	4,  // 6: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
-	3,  // 7: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
-	23, // 8: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
-	9,  // 9: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
-	24, // 10: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
-	10, // 11: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
-	5,  // 12: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
-	18, // 13: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 14: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
-	18, // 15: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 16: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 5: smalti.protocol.ClusterStatus.encoding:type_name -> smalti.protocol.EncodingStatus
+	23, // 6: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
+	4,  // 7: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
+	3,  // 8: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
+	24, // 9: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
+	9,  // 10: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
+	25, // 11: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
+	10, // 12: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
+	26, // 13: smalti.protocol.VolumeDetail.stripe:type_name -> smalti.protocol.StripeDetail
+	5,  // 14: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
+	18, // 15: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 16: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
+	18, // 17: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 18: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_admin_proto_init() }
@@ -2111,6 +2215,7 @@ func file_internal_cluster_protocol_admin_proto_init() {
 		return
 	}
 	file_internal_cluster_protocol_collection_proto_init()
+	file_internal_cluster_protocol_encoding_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
 	file_internal_cluster_protocol_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

@@ -48,9 +48,9 @@ func (s Set[R]) KeepsContent(learnerIndex int, isIntact Predicate, stripe Stripe
 	return HasCopyQuorum(fullCount)
 }
 
-// CountTolerableFailures returns how many more disks a volume can lose, whichever they are, and still serve every file;
-// or -1 if it cannot serve them now. The counts are those of its intact and reachable replicas, and
-// spareShardCount is that of such shards minus the data shards. A disk may have both a replica and a shard, so the two are never added.
-func CountTolerableFailures(fullCount, indexCount, spareShardCount int) int {
-	return max(fullCount-1, min(fullCount+indexCount-1, spareShardCount), -1)
+// CountTolerableFailures returns how many more disks a volume can lose, whichever they are, and keep the content of every file; or
+// -1 if some is unavailable now. fullCount counts its intact, reachable full replicas, and spareShardCount is the number of such
+// shards minus the data shards. A disk may have both a replica and a shard, so the two are never added.
+func CountTolerableFailures(fullCount, spareShardCount int) int {
+	return max(fullCount-1, spareShardCount, -1)
 }

@@ -18,10 +18,10 @@ func (disksCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	return s.printResult(status, func() error {
-		t := newTable("SERVER", "DISK", "STATE", "REPLICAS", "RESERVED", "FREE", "CAPACITY", "PATH", "REASON")
+		t := newTable("SERVER", "DISK", "STATE", "REPLICAS", "SHARDS", "RESERVED", "FREE", "CAPACITY", "PATH", "REASON")
 		for _, server := range status.Servers {
 			for _, disk := range server.Disks {
-				t.addRow(server.Location.GetAddress(), fmt.Sprintf("0x%016x", disk.Id), describeDisk(server, disk), disk.ReplicaCount,
+				t.addRow(server.Location.GetAddress(), fmt.Sprintf("0x%016x", disk.Id), describeDisk(server, disk), disk.ReplicaCount, disk.ShardCount,
 					humanize.IBytes(disk.ReservedBytes), humanize.IBytes(disk.FreeBytes), humanize.IBytes(disk.CapacityBytes),
 					cmp.Or(disk.Path, "-"), disk.Reason)
 			}
@@ -42,7 +42,7 @@ func describeDisk(server *protocol.ServerStatus, disk *protocol.DiskDetail) stri
 		return "slow"
 	case !server.Draining && !disk.Draining:
 		return "ready"
-	case disk.ReplicaCount > 0:
+	case !disk.IsEmpty():
 		return "draining"
 	default:
 		return "drained"

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type progress struct {
 	description    string
 	// isIdle means that no move makes progress.
 	isIdle bool
+	// stallFormat, unless empty, is that of the error after idleTimeout. Its arguments are remainingCount and that timeout.
+	stallFormat string
 }
 
 // followPlan prints a plan and, unless the flags say otherwise, waits until it is carried out.
@@ -44,7 +47,7 @@ func (s *adminSession) printPlanAndWait(flags jobFlags, plan *protocol.Plan, wai
 			t.addRow("VOLUME", "FROM", "TO", "SIZE")
 		}
 		for _, move := range plan.Moves {
-			t.addRow(move.Volume, move.Source, move.Target, humanize.IBytes(move.SizeBytes))
+			t.addRow(formatMoveSubject(move), move.Source, move.Target, humanize.IBytes(move.SizeBytes))
 		}
 		t.addRow(fmt.Sprintf("Replicas to move: %d (%s).", plan.MoveCount, humanize.IBytes(plan.TotalBytes)))
 		return t.Flush()
@@ -87,7 +90,8 @@ func waitForCompletion(ctx context.Context, getProgress func() (progress, error)
 			}
 			return nil
 		case timer.measureIdleTime(current, time.Now()) > idleTimeout:
-			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused, no disk can take them, or their files cannot be copied; the operation stays in effect",
+			return fmt.Errorf(cmp.Or(current.stallFormat,
+				"%d replicas have not moved for %s, because repair is paused, no disk can take them, or their files cannot be copied; the operation stays in effect"),
 				current.remainingCount, idleTimeout)
 		default:
 			if lastAnswer = time.Now(); bar == nil {
@@ -257,13 +261,13 @@ func (c *drainCommand) getProgress(status *protocol.ClusterStatus, followed map[
 		}
 		isListed, current.isIdle = true, current.isIdle || server.Drain.GetStuckReason() != ""
 		for _, disk := range server.Disks {
-			if !isSelected(disk) || disk.ReplicaCount == 0 {
+			if !isSelected(disk) || disk.IsEmpty() {
 				continue
 			}
 			if !server.Draining && !disk.Draining {
 				return progress{}, rpc.Errorf(rpc.Conflict, "the drain of server %s was canceled", c.Server)
 			}
-			current.remainingCount += int(disk.ReplicaCount)
+			current.remainingCount += int(disk.ReplicaCount + disk.ShardCount)
 		}
 	}
 	// A server that was followed is no longer listed once it has neither an address nor a replica.

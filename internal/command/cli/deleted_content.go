@@ -92,7 +92,7 @@ func newClusterInspection(status *protocol.ClusterStatus, volume uint32) *cluste
 			})
 		}
 		for _, disk := range server.Disks {
-			if disk.Missing && disk.ReplicaCount > 0 {
+			if disk.Missing && !disk.IsEmpty() {
 				inspection.missingDisks = append(inspection.missingDisks, fmt.Sprintf("server %s: disk 0x%016x is missing", address, disk.Id))
 			}
 		}

@@ -118,6 +118,7 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
+	printEncoding(storage.Encoding)
 	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount+storage.UnavailableCopyCount)
 
 	if err := printLargestCollections(storage.Collections); err != nil {

@@ -32,6 +32,7 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 	protocol.Rebalance.Handle(server, c.rebalance)
 	protocol.SealVolume.Handle(server, c.sealVolume)
 	protocol.Compact.Handle(server, c.compact)
+	protocol.EncodeVolumes.Handle(server, c.encodeVolumes)
 	protocol.Pause.Handle(server, c.pause)
 	protocol.CheckStop.Handle(server, c.checkStop)
 	protocol.SetMaintenance.Handle(server, c.setMaintenance)
@@ -182,7 +183,15 @@ func (c *Controller) sealVolume(ctx context.Context, request *protocol.SealVolum
 }
 
 func (c *Controller) pause(ctx context.Context, request *protocol.PauseRequest) (*protocol.Empty, error) {
-	return new(protocol.Empty), c.configure(ctx, &metadata.ConfigureCluster{CompactionPaused: request.Compaction, RepairPaused: request.Repair})
+	if request.Encoding != nil {
+		if err := c.catchUp(ctx); err != nil {
+			return nil, err
+		}
+		if err := c.state.CheckFinalized(); err != nil {
+			return nil, rpc.Errorf(rpc.Conflict, "pause or resume encoding: %w", err)
+		}
+	}
+	return new(protocol.Empty), c.configure(ctx, &metadata.ConfigureCluster{CompactionPaused: request.Compaction, RepairPaused: request.Repair, EncodingPaused: request.Encoding})
 }
 
 // changeVolume proposes the changes that plan returns for the current state of a
@@ -251,11 +260,16 @@ func (c *Controller) newUnlimitedPlanner() *scheduler.Planner {
 }
 
 func (c *Controller) addMove(plan *protocol.Plan, volume, sourceServer, targetServer uint32, sizeBytes uint64) {
-	plan.TotalBytes += sizeBytes
+	c.addDeparture(plan, sourceServer, departure{volume: volume, targetServer: targetServer, sizeBytes: sizeBytes})
+}
+
+func (c *Controller) addDeparture(plan *protocol.Plan, sourceServer uint32, move departure) {
+	plan.TotalBytes += move.sizeBytes
 	plan.MoveCount++
 	if plan.MoveCount <= maxPlanLength {
-		plan.Moves = append(plan.Moves,
-			&protocol.Move{Volume: volume, Source: c.getAddress(sourceServer), Target: c.getAddress(targetServer), SizeBytes: sizeBytes})
+		plan.Moves = append(plan.Moves, &protocol.Move{
+			Volume: move.volume, Group: move.group, Source: c.getAddress(sourceServer), Target: c.getAddress(move.targetServer), SizeBytes: move.sizeBytes,
+		})
 	}
 }
 

@@ -40,13 +40,21 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 				response.Compactions = append(response.Compactions, c.describeCompaction(status, index))
 			}
 		}
+		isStripeDue := c.addStripeCompaction(response, status, target, request.MinGarbageRatio)
+		if isStripeDue && !request.DryRun && c.state.Settings().EncodingPaused {
+			return nil, rpc.Errorf(rpc.Conflict, "volume %d is encoded, and encoding is paused; resume it first", status.ID)
+		}
 		if response.RemainingCount == previousCount {
 			c.addCompactionFailures(response, status, target.LastGrant)
 			continue
 		}
 		response.Targets = append(response.Targets, target)
 		if !request.DryRun && len(grants) < maxChangesPerCommand {
-			grants = append(grants, planner.PlanCompaction(status, request.MinGarbageRatio)...)
+			changes := planner.PlanCompaction(status, request.MinGarbageRatio)
+			if isStripeDue && len(changes) == 0 {
+				changes = appendEncodingRequest(nil, status.Volume)
+			}
+			grants = append(grants, changes...)
 		}
 	}
 	// The caller's next request repeats the grants that fail.
@@ -79,7 +87,7 @@ func (c *Controller) listCompactionTargets(request *protocol.CompactRequest) ([]
 	}
 	targets := make([]*protocol.CompactionTarget, len(volumes))
 	for index, volume := range volumes {
-		targets[index] = &protocol.CompactionTarget{Volume: volume.ID, LastGrant: volume.CompactionGrant}
+		targets[index] = &protocol.CompactionTarget{Volume: volume.ID, LastGrant: volume.CompactionGrant, NextStripe: volume.NextStripe}
 	}
 	return targets, nil
 }

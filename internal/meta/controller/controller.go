@@ -53,7 +53,7 @@ type Config struct {
 	ListRequestedRacks func() []string
 	// ListClassDemands, unless nil, returns the classes that are in use.
 	ListClassDemands func() []scheduler.ClassDemand
-	// ReadClock is needed only for volumes whose files expire.
+	// ReadClock is needed only for volumes whose files expire, for maintenance and for encodings.
 	ReadClock func(context.Context) (clock.Bounds, error)
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
@@ -92,6 +92,7 @@ type Controller struct {
 	demand      demandTracker
 	outOfSpace  atomic.Bool
 	collections collectionState
+	stripes     stripeTracker
 	// creationError, unless nil, is why uploads stop once the writable volumes are full.
 	creationError atomic.Pointer[error]
 	// restartDrainRounds counts down from restartDrainRoundCount.
@@ -211,10 +212,11 @@ func (c *Controller) newPlanner() *scheduler.Planner {
 	planner.SetObservations(func(server uint32) scheduler.Observation {
 		return scheduler.Observation{
 			Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server), IsStalled: c.stalls.isServerStalled(server),
-			IsReplaced: c.health.isReplaced(server), IsReturnExpected: c.isReturnExpected(server),
+			IsReplaced: c.health.isReplaced(server), IsReturnExpected: c.isReturnExpected(server), ShardStall: c.stripes.getStall(server),
 			IsExcludedFromUploads: c.config.IsExcludedFromUploads != nil && c.config.IsExcludedFromUploads(server),
 		}
 	})
+	planner.SetTime(c.stripes.getTime())
 	return planner
 }
 
@@ -228,7 +230,8 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.diskFaults.update(c.state, now)
 	c.stalls.startRound(now)
 	settings := c.state.Settings()
-	if c.lastRound.settings.CompactionPaused && !settings.CompactionPaused || c.lastRound.settings.RepairPaused && !settings.RepairPaused {
+	if c.lastRound.settings.CompactionPaused && !settings.CompactionPaused || c.lastRound.settings.RepairPaused && !settings.RepairPaused ||
+		c.lastRound.settings.EncodingPaused && !settings.EncodingPaused {
 		c.sweep.requestFastPass()
 	}
 	c.lastRound.settings = settings
@@ -245,6 +248,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	creations := planner.PlanCreations(c.demand.predictFills(now, c.lag.getCatchUpTime()), racks...)
 	creations = planner.PlanClassCreations(creations, c.listClassDemands())
 	c.enqueueEvacuations(planner)
+	groupChanges := c.planGroups(ctx, planner, now)
 	changes, completeReplicas := c.planVolumes(ctx, planner, now)
 	balanced := false
 	if settings.Rebalancing && !settings.RepairPaused && c.roundCount%rebalanceRoundCount == 0 {
@@ -258,6 +262,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	group.Go(func() { c.reportComplete(ctx, completeReplicas, now) })
 	// Replacements exist before the volumes that they replace are drained.
 	c.createVolumes(ctx, creations)
+	planner.RecordStartedMoves(c.changeGroups(ctx, groupChanges))
 	c.changeVolumes(ctx, planner, changes, now)
 	c.removeReplacedServers(ctx)
 	c.expireFiles(ctx)
@@ -292,6 +297,7 @@ func (c *Controller) enqueueEvacuations(planner *scheduler.Planner) {
 			for _, volume := range c.listServerVolumes(server) {
 				c.queue.add(volume.ID)
 			}
+			c.enqueueShardVolumes(server, disk)
 		}
 	}
 	c.lastRound.evacuatedDisks = evacuated
@@ -355,6 +361,7 @@ func (c *Controller) createVolumes(ctx context.Context, command *metadata.Create
 
 // changeVolumes proposes changes, and plans the volumes of the failed ones again later.
 func (c *Controller) changeVolumes(ctx context.Context, planner *scheduler.Planner, changes []*metadata.VolumeChange, now time.Time) {
+	drawStripeIDs(changes)
 	for batch := range slices.Chunk(changes, maxChangesPerCommand) {
 		for index, err := range c.proposeChanges(ctx, planner.NewCommand(batch), false) {
 			if err != nil {
@@ -381,6 +388,8 @@ func (c *Controller) proposeChanges(ctx context.Context, command *metadata.Chang
 		c.metrics.countChanges(change.Action.String(), results[index], 1)
 		if errors.Is(results[index], metadata.ErrInvalid) {
 			c.logger.Warn("volume change was rejected", "volume", change.Volume, "action", change.Action, "error", results[index])
+		} else if results[index] == nil {
+			c.logStripeChange(change)
 		}
 	}
 	return results

@@ -30,7 +30,7 @@ func (c *Controller) describeDrain(server *metadata.Server, departureCounts map[
 		if isDraining(disk.ID) {
 			reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID)
 			drain.KeptBytes += reported.GetUncommittedBytes() + reported.GetUnknownBytes()
-			drain.RemainingCount += uint32(disk.ReplicaCount)
+			drain.RemainingCount += uint32(disk.ReplicaCount + disk.ShardCount)
 			drain.MovingCount += departureCounts[disk.ID].total
 			stalledCount += departureCounts[disk.ID].stalled
 		}
@@ -67,7 +67,7 @@ func (c *Controller) planDrain(server *metadata.Server, disk uint64) *protocol.P
 	planner.AssumeDraining(server.ID, disk)
 	for move, err := range c.predictDepartures(planner, server.ID, func(other uint64) bool { return disk == 0 || other == disk }) {
 		if err == nil {
-			c.addMove(plan, move.volume, server.ID, move.targetServer, move.sizeBytes)
+			c.addDeparture(plan, server.ID, move)
 			continue
 		}
 		plan.UnplaceableCount++
@@ -78,16 +78,28 @@ func (c *Controller) planDrain(server *metadata.Server, disk uint64) *protocol.P
 	return plan
 }
 
-// departure is the move of a replica off a draining disk.
+// departure is the move of a replica of volume, or of a member of group, off a disk.
 type departure struct {
-	volume, targetServer uint32
-	sizeBytes            uint64
+	volume, group, targetServer uint32
+	sizeBytes                   uint64
 }
 
-// predictDepartures yields, for each replica on a draining disk of server, its running or possible
+// predictDepartures yields, for each replica and member on a draining disk of server, its running or possible
 // move, or why it has none. The controllers choose the real targets later.
 func (c *Controller) predictDepartures(planner *scheduler.Planner, server uint32, isDraining func(disk uint64) bool) iter.Seq2[departure, error] {
 	return func(yield func(departure, error) bool) {
+		for _, group := range c.state.ListServerGroups(server) {
+			for _, member := range group.ListVoters() {
+				if member.Server != server || !isDraining(member.Disk) {
+					continue
+				}
+				// Without a target, the volumes of the group return to replicas.
+				target, err := planner.PredictMemberMove(group, member.Index)
+				if (target != 0 || err != nil) && !yield(departure{0, group.ID, target, group.ShardBytes}, err) {
+					return
+				}
+			}
+		}
 		for _, volume := range c.listServerVolumes(server) {
 			status, found := c.state.GetVolumeStatus(volume.ID)
 			if !found {
@@ -104,13 +116,13 @@ func (c *Controller) predictDepartures(planner *scheduler.Planner, server uint32
 
 func predictDeparture(planner *scheduler.Planner, status metadata.VolumeStatus, source metadata.ReplicaPlacement) (departure, error) {
 	if successor := status.FindSuccessor(source.ID); successor != nil {
-		return departure{status.ID, successor.Server, successor.ReservedBytes}, nil
+		return departure{status.ID, 0, successor.Server, successor.ReservedBytes}, nil
 	}
 	move, err := planner.PlanMove(status, source, 0)
 	if err != nil {
 		if server, sizeBytes := planner.PredictDeferredMove(status, source); server != 0 {
-			return departure{status.ID, server, sizeBytes}, nil
+			return departure{status.ID, 0, server, sizeBytes}, nil
 		}
 	}
-	return departure{status.ID, move.GetTarget().GetServer(), move.GetSizeBytes()}, err
+	return departure{status.ID, 0, move.GetTarget().GetServer(), move.GetSizeBytes()}, err
 }

@@ -63,7 +63,7 @@ func (c *Controller) checkStop(ctx context.Context, selector *protocol.ServerSel
 }
 
 // checkAbsence fails if, without the servers of ids, one of their volumes would have fewer than a quorum of
-// verified copies of a file, or no volume would take uploads. Servers in maintenance may stop at any time, and
+// verified copies of a file or no spare shard, or no volume would take uploads. Servers in maintenance may stop at any time, and
 // isolated ones cannot replicate, so both count as absent.
 func (c *Controller) checkAbsence(ids []uint32) error {
 	assessor, isSelected := c.newReplicaAssessor(), map[uint32]bool{}
@@ -80,19 +80,21 @@ func (c *Controller) checkAbsence(ids []uint32) error {
 	takesUploads := false
 	for _, volume := range c.state.ListVolumes(0, math.MaxInt) {
 		isAffected := slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool { return isSelected[replica.Server] })
+		isAffected = isAffected || volume.Stripe != nil &&
+			slices.ContainsFunc(volume.Stripe.Group.Members, func(member metadata.ShardMember) bool { return isSelected[member.Server] })
 		hasQuorum := volume.ReplicaSet().HasVoterMajority(func(index int) bool { return assessor.isAvailable(volume, volume.Replicas[index]) })
 		takesUploads = takesUploads || volume.State == metadata.Writable && hasQuorum
 		if !isAffected {
 			continue
 		}
 		if status, found := c.state.GetVolumeStatus(volume.ID); found && status.LiveCount > 0 &&
-			(!hasQuorum || !replicaset.HasCopyQuorum(assessor.countVerifiedCopies(status))) {
+			(!hasQuorum || !replicaset.HasCopyQuorum(assessor.countVerifiedCopies(status)) || !assessor.hasSpareShard(status)) {
 			endangered = append(endangered, volume.ID)
 		}
 	}
 	switch {
 	case len(endangered) > 0:
-		return rpc.Errorf(rpc.Conflict, "volumes that would have fewer than two verified copies, not counting servers in maintenance: %d, such as %v; see smalti admin volumes %d",
+		return rpc.Errorf(rpc.Conflict, "volumes that would have no spare shard or fewer than two verified copies, not counting servers in maintenance: %d, such as %v; see smalti admin volumes %d",
 			len(endangered), endangered[:min(len(endangered), 5)], endangered[0])
 	case !takesUploads && !c.IsOutOfSpace():
 		return rpc.Errorf(rpc.Conflict, "no writable volume would have two available replicas outside maintenance")

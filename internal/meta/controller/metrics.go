@@ -2,12 +2,14 @@ package controller
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -49,6 +51,7 @@ func (m *metrics) countChanges(action string, err error, count int) {
 func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
 	collectCollections(status.Collections, output)
 	collectRacks(status.SummarizeRacks(), output)
+	collectTolerances(status.Encoding, output)
 	var unreachableCount, maintenanceCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
 	for _, server := range status.Servers {
 		if server.MaintenanceEndUnix != 0 {
@@ -60,7 +63,7 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 			stuckDrainCount++
 		}
 		for _, disk := range server.Disks {
-			if disk.Missing && disk.ReplicaCount > 0 {
+			if disk.Missing && !disk.IsEmpty() {
 				missingDiskCount++
 			} else if !disk.Missing && server.Reachable && !disk.Draining && !server.Draining {
 				capacityBytes += disk.CapacityBytes
@@ -78,7 +81,7 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"missing_disks", "Failed or wiped disks whose replicas have not been replaced yet.", missingDiskCount},
 		{"capacity_bytes", "Capacity of the available disks that are not draining.", capacityBytes},
 		{"free_bytes", "Free space of the available disks that are not draining.", freeBytes},
-		{"stored_bytes", "Size of the replicas, as last reported.", status.StoredBytes},
+		{"stored_bytes", "Size of the replicas and shards, as last reported.", status.StoredBytes},
 		{"garbage_bytes", "Bytes that compaction of the available replicas would free.", status.GarbageBytes},
 		{"live_files", "Files that are saved and not deleted.", status.LiveFileCount},
 		{"missing_copies", "Copies of live files that available replicas lack.", status.MissingCopyCount},
@@ -92,11 +95,30 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"no_copy_volumes", "Volumes with live files and no complete, available replica.", status.Redundancy.NoCopyVolumeCount},
 		{"maintenance_volumes", "Volumes with two verified copies, whose third is on a server in maintenance.", status.Redundancy.MaintenanceVolumeCount},
 		{"shared_domain_volumes", "Volumes with three verified copies, two of them in one failure domain.", status.Redundancy.SharedDomainVolumeCount},
+		{"missing_shard_volumes", "Encoded volumes that lack a shard, but survive two more failures.", status.Redundancy.MissingShardVolumeCount},
+		{"encoded_volumes", "Volumes with an active stripe.", status.Encoding.EncodedVolumeCount},
+		{"converting_volumes", "Encoded volumes that also have a full replica.", status.Encoding.ConvertingVolumeCount},
+		{"encodings", "Volumes that are being encoded or verified.", status.Encoding.PendingVolumeCount},
+		{"failing_encodings", "Volumes whose last attempts at an encoding have all failed.", status.Encoding.FailingVolumeCount},
+		{"shard_bytes", "Size of the shards of the active stripes.", status.Encoding.ShardBytes},
+		{"unavailable_shards", "Shards that are missing, corrupt or unreachable.", status.Encoding.UnavailableShardCount},
 		{"stuck_drains", "Draining servers none of whose replicas can move.", stuckDrainCount},
 		{"moves", "Replicas that are being moved or replaced.", uint64(status.MoveCount)},
 		{"compactions", "Replicas that hold a compaction grant.", uint64(status.CompactionCount)},
 	} {
 		description := prometheus.NewDesc("smalti_cluster_"+gauge.name, gauge.help, nil, nil)
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(gauge.value))
+	}
+}
+
+func collectTolerances(encoding *protocol.EncodingStatus, output chan<- prometheus.Metric) {
+	description := prometheus.NewDesc("smalti_cluster_volumes_by_tolerance", "Volumes with live files, by the further disk failures that their content survives.", []string{"failures"}, nil)
+	counts := encoding.VolumeCountsByTolerance
+	for failureCount := range max(len(counts), replicaset.VoterCount) {
+		volumeCount := uint64(0)
+		if failureCount < len(counts) {
+			volumeCount = counts[failureCount]
+		}
+		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(volumeCount), strconv.Itoa(failureCount))
 	}
 }

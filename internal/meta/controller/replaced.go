@@ -33,7 +33,7 @@ func (h *healthTracker) findSuccessors(servers []*metadata.Server) map[uint32]ui
 // start without the disks. A removed server may register again. A drained one stays, because a removal ends its drain.
 func (c *Controller) removeReplacedServers(ctx context.Context) {
 	for id := range c.health.findSuccessors(c.state.Servers()) {
-		if server := c.state.Server(id); server != nil && server.CountReplicas() == 0 && !server.Draining && c.health.getSilence(id) >= replacedServerSilence {
+		if server := c.state.Server(id); server != nil && server.IsEmpty() && !server.Draining && c.health.getSilence(id) >= replacedServerSilence {
 			// After a failure, the next round tries again.
 			_ = c.configure(ctx, &metadata.ConfigureServer{Action: metadata.ConfigureServer_REMOVE, Server: id})
 		}

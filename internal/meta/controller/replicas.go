@@ -11,6 +11,8 @@ type replicaAssessor struct {
 	state *metadata.State
 	lag   *lagSample
 	disks map[uint64]diskView
+	// members is the cache of listMembers.
+	members map[*metadata.Group][]memberView
 }
 
 // diskView is what an assessment needs of a disk. The zero value is a missing disk.
@@ -32,7 +34,7 @@ type replicaCondition struct {
 }
 
 func (c *Controller) newReplicaAssessor() *replicaAssessor {
-	assessor := &replicaAssessor{state: c.state, lag: c.lag.getSample(), disks: map[uint64]diskView{}}
+	assessor := &replicaAssessor{state: c.state, lag: c.lag.getSample(), disks: map[uint64]diskView{}, members: map[*metadata.Group][]memberView{}}
 	servers := c.state.Servers()
 	_, domains := scheduler.NumberFailureDomains(c.state, servers)
 	for _, server := range servers {

@@ -29,7 +29,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		FailureDomain: scheduler.GetFailureDomain(c.state, servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
-		AreImportsBlocked: c.state.AreImportsBlocked(),
+		AreImportsBlocked: c.state.AreImportsBlocked(), Encoding: c.describeEncoding(&sums.encoding, servers),
 	}
 	if err := c.state.GetMigrationPhase().CheckComplete(); err != nil {
 		status.MigrationError = err.Error()
@@ -43,6 +43,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 			c.addJobs(status, busy, departureCounts)
 		}
 	}
+	c.addMemberMoves(status, departureCounts)
 	successors := c.health.findSuccessors(servers)
 	for _, server := range servers {
 		described := c.describeServer(server)
@@ -68,7 +69,7 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 		described.Disks = append(described.Disks, &protocol.DiskDetail{
 			Id: disk.ID, CapacityBytes: max(disk.CapacityBytes, freeBytes), FreeBytes: freeBytes,
 			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
-			Path: disk.Path, Health: disk.Health, Reason: disk.Reason, UnknownBytes: reported.GetUnknownBytes(),
+			Path: disk.Path, Health: disk.Health, Reason: disk.Reason, UnknownBytes: reported.GetUnknownBytes(), ShardCount: uint32(disk.ShardCount),
 		})
 	}
 	return described
@@ -163,9 +164,10 @@ func (c *Controller) describeVolume(status metadata.VolumeStatus, assessor *repl
 			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
 			Available: condition.isAvailable, Unverified: !condition.isVerified, MissingFileCount: condition.countMissingFiles(),
 			SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			Replaces: replica.Replaces, Compacting: replica.ID == status.CompactingReplica, Stalled: c.stalls.isCopyStalled(status.ID, replica.ID),
+			Replaces: replica.Replaces, IsIndex: replica.IsIndex, Compacting: replica.ID == status.CompactingReplica, Stalled: c.stalls.isCopyStalled(status.ID, replica.ID),
 		})
 	}
+	c.describeStripe(detail, status, assessor)
 	return detail
 }
 

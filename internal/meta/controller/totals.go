@@ -27,6 +27,7 @@ type volumeTotals struct {
 
 	unavailableReplicaCount, unavailableCopyCount, degradedVolumeCount uint64
 	redundancy                                                         protocol.Redundancy
+	encoding                                                           protocol.EncodingStatus
 }
 
 type totalsCache struct {
@@ -87,27 +88,65 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 		}
 	}
 	t.unavailableCopyCount += uint64(status.LiveCount) * uint64(max(replicaset.VoterCount-availableCount, 0))
-	if verifiedCopies.countCopies() >= replicaset.VoterCount {
-		if len(domains) < replicaset.VoterCount {
+	volume := volumeCondition{
+		copyCount: copies.countCopies(), verifiedCount: verifiedCopies.countCopies(), hasSharedDomain: len(domains) < replicaset.VoterCount, isInMaintenance: isInMaintenance,
+	}
+	failureCount := volume.verifiedCount - 1
+	if status.Stripe != nil {
+		stripe := t.addStripe(status, assessor)
+		failureCount = assessor.countTolerableFailures(status, stripe.presentCount)
+		volume.addStripe(stripe, status.Stripe.Group.Code.ShardCount(), failureCount)
+	}
+	if status.PendingStripe != nil {
+		t.encoding.PendingVolumeCount++
+	}
+	if status.AttemptCount >= failingAttemptCount {
+		t.encoding.FailingVolumeCount++
+	}
+	if status.LiveCount > 0 {
+		t.addTolerance(failureCount)
+	}
+	t.addRedundancy(volume, status.LiveCount > 0)
+}
+
+// volumeCondition has what decides the protocol.Redundancy of a volume.
+type volumeCondition struct {
+	copyCount, verifiedCount int
+	hasSharedDomain          bool
+	// isInMaintenance is set if maintenance explains a copy or a shard that is not verified.
+	isInMaintenance bool
+	// hasDegradedStripe is set if a shard outside maintenance is not verified.
+	hasDegradedStripe bool
+}
+
+func (v *volumeCondition) addStripe(stripe stripeCondition, shardCount, tolerableFailureCount int) {
+	v.copyCount, v.verifiedCount = min(v.copyCount, tolerableFailureCount+1), min(v.verifiedCount, tolerableFailureCount+1)
+	v.isInMaintenance = v.isInMaintenance || stripe.maintenanceCount > 0
+	v.hasDegradedStripe = stripe.verifiedCount+stripe.maintenanceCount < shardCount
+}
+
+func (t *volumeTotals) addRedundancy(volume volumeCondition, hasLiveFiles bool) {
+	if volume.verifiedCount >= replicaset.VoterCount && !volume.hasDegradedStripe {
+		if volume.hasSharedDomain {
 			t.redundancy.SharedDomainVolumeCount++
 		}
 		return
 	}
-	if isInMaintenance && replicaset.HasCopyQuorum(verifiedCopies.countCopies()) {
+	if volume.isInMaintenance && replicaset.HasCopyQuorum(volume.verifiedCount) && !volume.hasDegradedStripe {
 		t.redundancy.MaintenanceVolumeCount++
 		return
 	}
 	t.degradedVolumeCount++
-	if status.LiveCount == 0 {
-		return
-	}
-	switch copies.countCopies() {
-	case 0:
+	switch {
+	case !hasLiveFiles:
+	case volume.copyCount == 0:
 		t.redundancy.NoCopyVolumeCount++
-	case 1:
+	case volume.copyCount == 1:
 		t.redundancy.OneCopyVolumeCount++
-	case 2:
+	case volume.copyCount == 2:
 		t.redundancy.TwoCopyVolumeCount++
+	case volume.hasDegradedStripe:
+		t.redundancy.MissingShardVolumeCount++
 	default:
 		t.redundancy.UnverifiedVolumeCount++
 	}

@@ -64,7 +64,7 @@ func (h *healthTracker) update(state *metadata.State, now time.Time) {
 				current.graceStart = previous.graceStart
 			}
 			silences[server.ID] = current
-			if server.CountReplicas() == 0 || current.isReplaced {
+			if server.IsEmpty() || current.isReplaced {
 				replacedCount++
 			}
 		}

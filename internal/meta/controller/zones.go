@@ -35,7 +35,7 @@ func (t *zoneTracker) update(servers []*metadata.Server, health *healthTracker, 
 		case zone == "":
 		case health.isReachable(server.ID):
 			balances[zone]++
-		case !server.Draining && !health.isReplaced(server.ID) && server.CountReplicas() > 0:
+		case !server.Draining && !health.isReplaced(server.ID) && !server.IsEmpty():
 			balances[zone]--
 		}
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	RepairGracePeriod time.Duration
 	// GarbageThreshold is the fraction of garbage, between 0 and 1, at which a replica is compacted.
 	GarbageThreshold float64
+	// EncodeAfter is the age of a sealed volume at which it is erasure-coded. With 0, no volume is.
+	EncodeAfter time.Duration
 	// SharesBatchSignatures makes the fid of /dir/assign valid for every file of its batch, with the suffix _N.
 	SharesBatchSignatures bool
 	// FirstVolumeID is used only by Bootstrap, and must be the same on every node. The default is 1.

@@ -23,9 +23,13 @@ func (s *Server) serveActivateStripe(ctx context.Context, request *protocol.Acti
 	if err != nil {
 		return nil, err
 	}
-	return s.finishStripe(ctx, &metadata.FinishStripe{
+	response, err := s.finishStripe(ctx, &metadata.FinishStripe{
 		Volume: request.Volume, Id: request.StripeId, DescriptorDigest: request.DescriptorDigest, ShardBytes: request.ShardBytes, TimeUnix: bounds.Earliest.Unix(),
 	})
+	if err == nil {
+		s.environment.Logger.Info("a stripe is active", "volume", request.Volume, "shard_bytes", request.ShardBytes)
+	}
+	return response, err
 }
 
 func (s *Server) serveAbortStripe(ctx context.Context, request *protocol.AbortStripeRequest) (*protocol.Empty, error) {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
@@ -18,6 +19,9 @@ import (
 // Every tombstone of the volume leaves its key deleted or disputed, and neither is served.
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
+	if v != nil && v.Stripe != nil {
+		return nil, fmt.Errorf("volume %d is erasure-coded, and a rebuild of the metadata cannot keep its stripe; nothing was changed", v.Id)
+	}
 	if v != nil && !v.isDropped() {
 		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence)
 		v.commitProvenFiles()

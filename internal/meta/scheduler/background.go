@@ -47,7 +47,7 @@ func (p *Planner) getMoveSummary() *moveSummary {
 	for _, d := range p.disks {
 		switch {
 		case d.isRepairDeferred() || d.health == Unreachable && d.isInService():
-			summary.hasOutage = summary.hasOutage || d.ReplicaCount > 0
+			summary.hasOutage = summary.hasOutage || !d.IsEmpty()
 		case d.needsReplacement:
 			lostBytes += d.getSettledBytes()
 		case d.isAvailable():
@@ -79,6 +79,11 @@ func (p *Planner) admitsBackgroundMove() bool {
 	return p.unlimited || p.getMoveSummary().receivingDiskCount < max(minBackgroundDiskCount, len(p.disks)/backgroundDiskDivisor)
 }
 
+// getBackgroundDelay returns when a volume that waits for a limit is planned again.
+func (p *Planner) getBackgroundDelay() time.Duration {
+	return max(retryDelay, time.Duration(len(p.disks))*backgroundDelayPerDisk)
+}
+
 // startBackgroundMove is startMove within the limits of background moves.
 func (v *volumePlanner) startBackgroundMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
 	sizeBytes := v.getMoveSize()
@@ -99,7 +104,7 @@ func (v *volumePlanner) planBackgroundMove() {
 	}
 	if len(misplaced) > 0 {
 		if !v.admitsBackgroundMove() || !v.startSeparatingMove(misplaced) {
-			v.revisitAfter(max(retryDelay, time.Duration(len(v.disks))*backgroundDelayPerDisk))
+			v.revisitAfter(v.getBackgroundDelay())
 		}
 		return
 	}
@@ -113,7 +118,7 @@ func (v *volumePlanner) planBackgroundMove() {
 
 // isSettled reports whether the volume has three intact replicas, and no other work.
 func (v *volumePlanner) isSettled() bool {
-	return v.State == metadata.Sealed && v.LiveCount > 0 && len(v.Changes) == 0 && v.CompactingReplica == 0 && !v.isUsageInconsistent &&
+	return v.State == metadata.Sealed && v.LiveCount > 0 && len(v.Changes) == 0 && v.CompactingReplica == 0 && v.PendingStripe == nil && !v.isUsageInconsistent &&
 		!v.settings.Rebalancing && len(v.Replicas) == replicaset.VoterCount && v.ReplicaSet().CountVoters(v.isIntact) == replicaset.VoterCount
 }
 
@@ -172,7 +177,7 @@ func (v *volumePlanner) hasPrimaryCopyset() bool {
 // startFillingMove moves replica to a disk that is much emptier, even once its writable volumes are full.
 func (v *volumePlanner) startFillingMove(replica metadata.ReplicaPlacement) (started bool) {
 	summary, source, sizeBytes := v.getMoveSummary(), v.getDisk(replica), v.getMoveSize()
-	if !summary.hasUnderfilledDisk || sizeBytes == 0 {
+	if !summary.hasUnderfilledDisk || sizeBytes == 0 || v.Stripe != nil {
 		return false
 	}
 	keepsBound := v.newCopysetFilter(replica, summary.meanUtilization-maxUtilizationGap)

@@ -31,6 +31,8 @@ type Config struct {
 	RepairGracePeriod time.Duration
 	// AssignLifetime is how long an assigned id may be uploaded to.
 	AssignLifetime time.Duration
+	// EncodeAfter is the age of a sealed volume at which it is encoded. It has no default here: with 0, no volume gets its first stripe.
+	EncodeAfter time.Duration
 }
 
 // Resolve returns the configuration with its defaults, or an error that names a field out of range.
@@ -46,5 +48,6 @@ func (c Config) Resolve() (Config, error) {
 		GarbageThreshold:  cmp.Or(c.GarbageThreshold, DefaultGarbageThreshold),
 		RepairGracePeriod: cmp.Or(c.RepairGracePeriod, DefaultRepairGracePeriod),
 		AssignLifetime:    cmp.Or(c.AssignLifetime, DefaultAssignLifetime),
+		EncodeAfter:       c.EncodeAfter,
 	}, nil
 }

@@ -35,6 +35,8 @@ type disk struct {
 	jitter float64
 
 	arrivals, departures, reads, compactions jobs
+	// encodingCount counts the pending stripes with a shard here. groupCount is set by listOpenGroups.
+	encodingCount, groupCount int
 }
 
 // jobs sums up the running jobs of one kind on a disk.

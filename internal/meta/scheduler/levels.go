@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/erasure/codec"
+	"github.com/mosaic-lens/smalti/internal/meta/stripeplan"
 )
 
 // levels are the failure domains that placement uses in one round.
@@ -78,9 +80,16 @@ func (p *Planner) getUsableFraction(isIncluded func(*disk) bool) float64 {
 type Conditions struct {
 	levels
 	hasDeferredRepair bool
+	layout            stripeplan.Layout
+	// workingHostCount is 0 in a cluster that has more hosts than any stripe needs, or has no stripe.
+	workingHostCount int
 }
 
 // GetConditions returns those of this round.
 func (p *Planner) GetConditions() Conditions {
-	return Conditions{p.levels, slices.ContainsFunc(p.disks, (*disk).isRepairDeferred)}
+	conditions := Conditions{levels: p.levels, hasDeferredRepair: slices.ContainsFunc(p.disks, (*disk).isRepairDeferred), layout: p.stripes.Layout}
+	if len(p.stripes.groups) > 0 && p.countWorkingHosts() < codec.MaxShardCount {
+		conditions.workingHostCount = p.countWorkingHosts()
+	}
+	return conditions
 }

@@ -78,8 +78,10 @@ func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan
 		return v.VolumePlan
 	}
 	v.planLifecycle()
-	v.planReservation()
+	v.planReservation(false)
+	v.planReservation(true)
 	v.planCompaction()
+	v.planEncoding()
 	// Last, because it may fail for lack of space, or remove a replica that the others name.
 	v.planMoves()
 	return v.VolumePlan
@@ -195,28 +197,31 @@ func (v *volumePlanner) isUploading() bool {
 	return false
 }
 
-// getCurrentSize returns the size that every replica reaches by catching up, and
-// false if no available replica has reported one.
-func (v *volumePlanner) getCurrentSize() (sizeBytes uint64, known bool) {
+// getCurrentSize returns the size that every replica of one kind reaches by catching up, and
+// false if no available one has reported one.
+func (v *volumePlanner) getCurrentSize(isIndex bool) (sizeBytes uint64, known bool) {
 	for index := range v.Statuses {
-		if report := &v.Statuses[index]; report.Version != (metadata.Version{}) && v.Replicas[index].IsVoter() && v.isAvailable(index) {
+		if report := &v.Statuses[index]; report.Version != (metadata.Version{}) && v.Replicas[index].IsVoter() && v.Replicas[index].IsIndex == isIndex && v.isAvailable(index) {
 			sizeBytes, known = max(sizeBytes, report.SizeBytes), true
 		}
+	}
+	if isIndex {
+		return roundIndexSize(sizeBytes), known
 	}
 	return sizeBytes, known
 }
 
 // planReservation makes the reservation of a volume that gets no more assigns
 // follow its size: down after a compaction, and up if it outgrew its limit.
-func (v *volumePlanner) planReservation() {
-	sizeBytes, known := v.getCurrentSize()
+func (v *volumePlanner) planReservation(isIndex bool) {
+	sizeBytes, known := v.getCurrentSize(isIndex)
 	if v.State == metadata.Writable || !known {
 		return
 	}
 	for _, replica := range v.Replicas {
 		difference := max(sizeBytes, replica.ReservedBytes) - min(sizeBytes, replica.ReservedBytes)
-		if difference > sizeBytes/reservationToleranceDivisor && (sizeBytes > replica.ReservedBytes || !v.isUploading() && !v.isBeingImported()) {
-			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_RESERVE, SizeBytes: sizeBytes})
+		if replica.IsIndex == isIndex && difference > sizeBytes/reservationToleranceDivisor && (sizeBytes > replica.ReservedBytes || !v.isUploading() && !v.isBeingImported()) {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_RESERVE, SizeBytes: sizeBytes, IsIndex: isIndex})
 			return
 		}
 	}

@@ -40,7 +40,7 @@ func (v *volumePlanner) planMoves() {
 		}
 		// The end of a move also depends on reachability, which changes no state.
 		v.revisitAfter(retryDelay)
-		if v.ReplicaSet().CanCompleteMove(index, v.isIntact) {
+		if v.ReplicaSet().CanCompleteMove(index, v.isIntact) && !v.isConversionObsolete(replica) && v.ReplicaSet().KeepsContent(index, v.isIntact, v.getStripeState()) {
 			// The source may be a witness of commands that the log has lost.
 			if v.isComparisonPending(replica.Replaces) || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
 				expectedCount++
@@ -85,7 +85,9 @@ func (v *volumePlanner) planMoves() {
 		// The volumes with the fewest copies ask most often, and so get the next free disk.
 		v.revisitAfter(retryDelay >> (replicaset.VoterCount - min(v.CountAvailableReplicas(v.Volume), replicaset.VoterCount)))
 	}
-	v.planBackgroundMove()
+	if !v.planConversion() {
+		v.planBackgroundMove()
+	}
 }
 
 // isComparisonPending reports whether the source of a move may still report that it has no uncommitted
@@ -108,7 +110,7 @@ func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool 
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
 	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level) ||
 		!sourceDisk.needsReplacement && v.isConfined(d, peers) && !v.isConfined(sourceDisk, peers)
-	return d.needsReplacement || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
+	return d.needsReplacement || v.isOutOfSpace(target) || v.isConversionObsolete(target) || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
 }
 
 func (v *volumePlanner) isOutOfSpace(target metadata.ReplicaPlacement) bool {
@@ -134,13 +136,18 @@ func (v *volumePlanner) isRedundant(id uint32) bool { return v.countCompleteRepl
 
 // countCompleteReplicas counts the replicas that would be intact if the volume were sealed.
 func (v *volumePlanner) countCompleteReplicas(excludedReplica uint32) (replicaCount int) {
+	indexCount := 0
 	for index, replica := range v.Replicas {
 		if replica.ID != excludedReplica && v.isKnownAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
 			v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
-			replicaCount++
+			if replica.IsIndex {
+				indexCount++
+			} else {
+				replicaCount++
+			}
 		}
 	}
-	return replicaCount
+	return replicaCount + v.limitIndexCopies(indexCount, excludedReplica)
 }
 
 // isMisplaced reports whether a replica shares a failure domain with another, or one of two with both others. That
@@ -182,12 +189,9 @@ func (v *volumePlanner) staysShadowed(replica metadata.ReplicaPlacement, server 
 	return server.IsShadowed(&settled, replica.ID)
 }
 
-// getMoveSize returns the reservation of a new replica.
+// getMoveSize returns the largest reservation that a new replica may need.
 func (v *volumePlanner) getMoveSize() uint64 {
-	if sizeBytes, known := v.getCurrentSize(); known {
-		return sizeBytes
-	}
-	return v.SizeBytes()
+	return v.getReplicaSize(v.CountIndexReplicas() == len(v.Replicas) && !v.Stripe.IsRetiring)
 }
 
 // startMove adds the change that replaces source by a replica on the best of
@@ -201,7 +205,11 @@ func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates [
 
 // startRequestedMove is startMove for a replica that an operator has named.
 func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
-	sizeBytes, sourceDisk := v.getMoveSize(), v.getDisk(source)
+	isIndex, getLoad := v.needsIndexSuccessor(source), (*disk).getMoveLoad
+	if isIndex {
+		getLoad = (*disk).getIndexLoad
+	}
+	sizeBytes, sourceDisk := v.getReplicaSize(isIndex), v.getDisk(source)
 	if !v.unlimited && !v.admitsReads(sourceDisk, sizeBytes) {
 		return false
 	}
@@ -219,7 +227,7 @@ func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, can
 	}
 	known := v.copysets.listCompletions(peers)
 	getPenalty := penalizeUnless(func(d *disk) bool { return known.countVolumes(d) > 0 || v.copysets.isBelowBudget(d) })
-	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getMoveLoad, getPenalty)
+	target := v.chooseDisk(candidates, peers, isEligible, getLoad, getPenalty)
 	if target == nil {
 		return false
 	}
@@ -233,7 +241,7 @@ func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, can
 	target.arrivals.add(sizeBytes)
 	target.pendingCopyBytes += sizeBytes
 	placement := target.reserve(sizeBytes, target.pendingUploadBytes)
-	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement})
+	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement, IsIndex: isIndex})
 	return true
 }
 

@@ -22,6 +22,8 @@ type Observation struct {
 	IsReturnExpected bool
 	// IsExcludedFromUploads keeps new volumes and moves away from a Reachable server, unless new volumes need it.
 	IsExcludedFromUploads bool
+	// ShardStall is how long the server has lacked shards without rebuilding one.
+	ShardStall time.Duration
 }
 
 // SetObservations must precede the planning.

@@ -55,6 +55,7 @@ type Planner struct {
 	disksByID map[uint64]*disk
 	levels
 	copysets *copysetView
+	stripes  stripeView
 	// moveSummary is the cache of getMoveSummary.
 	moveSummary *moveSummary
 	// unidentifiedServers are no targets of repair, since their failure domains may not exist.
@@ -113,6 +114,7 @@ func readState(
 		contiguous[index] = *d
 		p.disks[index], p.disksByID[d.ID] = &contiguous[index], &contiguous[index]
 	}
+	p.addGroups()
 	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
 		if status, found := state.GetVolumeStatus(volume.ID); found {
@@ -186,6 +188,9 @@ func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
 }
 
 func (p *Planner) addJobs(status metadata.VolumeStatus) {
+	if pending := status.PendingStripe; pending != nil {
+		p.addEncoding(status.Volume, pending.EncoderReplica, pending.VerifierReplica, p.listMemberDisks(pending.Group.Members), pending.ShardBytes)
+	}
 	for index, replica := range status.Replicas {
 		d, sizeBytes := p.getDisk(replica), status.Statuses[index].SizeBytes
 		// A finished grant is kept for failedCompactionDelay, during which the disk's other volumes are compacted.

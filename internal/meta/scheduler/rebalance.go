@@ -69,7 +69,7 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (started bool) {
 	index := slices.IndexFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.Disk == source.ID })
 	sizeBytes := v.getMoveSize()
-	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.ReplicaSet().IsMoving(v.Replicas[index]) {
+	if v.State == metadata.Writable || v.Stripe != nil || v.PendingStripe != nil || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.ReplicaSet().IsMoving(v.Replicas[index]) {
 		return false
 	}
 	keepsBound := v.newCopysetFilter(v.Replicas[index], 1)

@@ -43,7 +43,7 @@ func (v *volumePlanner) countCoveringReplicas(target uint32) (provenCount, possi
 	unheld := v.state.ListUnheldFiles(v.ID, target)
 	for index, replica := range v.Replicas {
 		report := &v.Statuses[index]
-		if replica.ID == target || !v.isKnownAvailable(index) || !report.IsMissingCountKnown(v.getDisk(replica).server) {
+		if replica.ID == target || replica.IsIndex && v.limitIndexCopies(replicaset.Quorum, target) < replicaset.Quorum || !v.isKnownAvailable(index) || !report.IsMissingCountKnown(v.getDisk(replica).server) {
 			continue
 		}
 		other, missingCount := v.state.ListUnheldFiles(v.ID, replica.ID), int(report.MissingCount)

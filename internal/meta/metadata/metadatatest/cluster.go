@@ -198,11 +198,11 @@ func (c *Cluster) Heartbeat(heartbeat *protocol.HeartbeatRequest) {
 	c.Apply(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{c.FilterHeartbeat(heartbeat)}})
 }
 
-// Report applies the status of a replica. The reported disks stay as they are.
+// Report applies the status of a replica. The reported disks and shards stay as they are.
 func (c *Cluster) Report(status *protocol.ReplicaStatus) {
 	server := c.Volume(status.Volume).FindReplica(status.Replica).Server
 	c.Heartbeat(&protocol.HeartbeatRequest{
-		Server: server, Disks: c.LastHeartbeat(server).GetDisks(), Replicas: []*protocol.ReplicaStatus{status},
+		Server: server, Disks: c.LastHeartbeat(server).GetDisks(), Replicas: []*protocol.ReplicaStatus{status}, ShardReport: c.LastHeartbeat(server).GetShardReport(),
 	})
 }
 

@@ -22,9 +22,10 @@ interface ClusterStatus {
   liveFileCount: string; missingCopyCount: string; unavailableCopyCount: string; freeBytes: string; storedBytes: string; garbageBytes: string;
   writableVolumeCount: string; drainingVolumeCount: string; sealedVolumeCount: string;
   moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];
-  rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean;
+  rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean; encoding: EncodingStatus | null;
 }
+interface EncodingStatus { encodedVolumeCount: string; pendingVolumeCount: string; shardBytes: string; volumeCountsByTolerance: string[] }
 interface ServerStatus { id: number; location: { address: string; zone: string }; rack: string; reachable: boolean; disks: DiskDetail[] }
 interface DiskDetail { capacityBytes: string; freeBytes: string; replicaCount: number; missing: boolean; path: string; reason: string }
-interface Move { volume: number; source: string; target: string; sizeBytes: string; copiedBytes: string }
+interface Move { volume: number; group: number; source: string; target: string; sizeBytes: string; copiedBytes: string }
 interface Compaction { volume: number; server: string; sizeBytes: string; garbageBytes: string }

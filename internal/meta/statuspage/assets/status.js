@@ -35,6 +35,14 @@ function renderTotals({ storage, isCurrent }) {
     ["Free", isCurrent ? formatBytes(storage.freeBytes) : "?", "on disks in service"],
     ["Volume servers", `${isCurrent ? servers.length : "?"} of ${storage.servers.length}`, `failure domain: ${storage.failureDomain}`],
   ];
+  const encoding = storage.encoding;
+  if (encoding && Number(encoding.encodedVolumeCount) > 0) {
+    const tolerances = encoding.volumeCountsByTolerance.map((count, failureCount) => ({ count: Number(count), failureCount })).filter(({ count }) => count > 0);
+    tiles.push(
+      ["Encoded volumes", formatCount(Number(encoding.encodedVolumeCount)), `${formatBytes(encoding.shardBytes)} of shards; ${encoding.pendingVolumeCount} being encoded`],
+      ["Failures survived", isCurrent ? String(tolerances[0]?.failureCount ?? 0) : "?", tolerances.map(({ count, failureCount }) => `${formatCount(count)} survive ${failureCount}`).join(", ")],
+    );
+  }
   updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent || value === "?" ? detail : "last known")));
 }
 
@@ -50,7 +58,7 @@ function renderIndex(nodes) {
 function renderJobs(storage) {
   updateText("moves-title", `Repairs and moves: ${storage.moveCount}${storage.rebalancing ? ", rebalancing" : ""}${storage.repairPaused ? ", paused" : ""}`);
   fillTable("moves", ["Volume", "From", "To", "Size", "Copied"], storage.moves.map((move) => [
-    String(move.volume), move.source, move.target, formatBytes(move.sizeBytes),
+    move.group ? `group ${move.group}` : String(move.volume), move.source, move.target, formatBytes(move.sizeBytes),
     Object.assign(createElement("progress", ""), { max: Number(move.sizeBytes) || 1, value: Number(move.copiedBytes) }),
   ]));
   updateText("compactions-title", `Compactions: ${storage.compactionCount}${storage.compactionPaused ? ", paused" : ""}`);

@@ -1,0 +1,169 @@
+package controller
+
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+)
+
+// memberView is what an assessment needs of a member of a group.
+type memberView struct {
+	metadata.MemberReport
+	isAvailable, isInMaintenance bool
+}
+
+// stripeCondition is what the metadata knows about the shards of an active stripe.
+type stripeCondition struct {
+	// presentCount counts the shards on available disks that are not known to be missing, and verifiedCount
+	// those of them that their servers have compared with the metadata since they started.
+	presentCount, verifiedCount int
+	// maintenanceCount counts the other shards that are in maintenance.
+	maintenanceCount int
+}
+
+// listMembers returns a view of each member of group, which all its volumes share.
+func (a *replicaAssessor) listMembers(group *metadata.Group) []memberView {
+	if a.members[group] == nil {
+		views := make([]memberView, len(group.Members))
+		for index, member := range group.Members {
+			disk := a.disks[member.Disk]
+			views[index] = memberView{a.state.GetMemberReport(group.ID, member), disk.isAvailable, disk.server.IsInMaintenance()}
+		}
+		a.members[group] = views
+	}
+	return a.members[group]
+}
+
+// assessStripe counts a shard once, whether its member or a learner has it. The verifier has read
+// the shards of a stripe that was activated after a report, so that counts for those too.
+func (a *replicaAssessor) assessStripe(volume *metadata.Volume) (condition stripeCondition) {
+	group := volume.Stripe.Group
+	views := a.listMembers(group)
+	for index, view := range views[:group.Code.ShardCount()] {
+		isPresent := view.isAvailable && !view.MayLackShard(volume.ID)
+		isVerified := isPresent && view.IsKnown(0)
+		for learnerIndex := group.Code.ShardCount(); learnerIndex < len(views) && !isVerified; learnerIndex++ {
+			isVerified = group.Members[learnerIndex].Index == uint32(index) && views[learnerIndex].isAvailable && views[learnerIndex].HasShard(volume)
+		}
+		if isPresent || isVerified {
+			condition.presentCount++
+		}
+		if isVerified {
+			condition.verifiedCount++
+		} else if view.isInMaintenance {
+			condition.maintenanceCount++
+		}
+	}
+	return condition
+}
+
+// countFullCopies is countVerifiedCopies without the index replicas.
+func (a *replicaAssessor) countFullCopies(status metadata.VolumeStatus) int {
+	var copies copySet
+	for index, replica := range status.Replicas {
+		if condition := a.assessReplica(status, index); !replica.IsIndex && condition.isVerifiedCopy() {
+			copies = append(copies, condition.missed)
+		}
+	}
+	return copies.countCopies()
+}
+
+// countTolerableFailures is replicaset.CountTolerableFailures for the verified replicas, and for shardCount shards of any stripe.
+func (a *replicaAssessor) countTolerableFailures(status metadata.VolumeStatus, shardCount int) int {
+	if status.Stripe == nil {
+		return replicaset.CountTolerableFailures(a.countFullCopies(status), -1)
+	}
+	return replicaset.CountTolerableFailures(a.countFullCopies(status), shardCount-status.Stripe.Group.Code.DataCount)
+}
+
+// hasSpareShard reports whether the content of a volume outlasts one more failure. It is true of a volume without a stripe.
+func (a *replicaAssessor) hasSpareShard(status metadata.VolumeStatus) bool {
+	return status.Stripe == nil || a.countTolerableFailures(status, a.assessStripe(status.Volume).verifiedCount) > 0
+}
+
+// addStripe adds a volume with an active stripe to the sums about encoding.
+func (t *volumeTotals) addStripe(status metadata.VolumeStatus, assessor *replicaAssessor) stripeCondition {
+	stripe, condition := status.Stripe, assessor.assessStripe(status.Volume)
+	code := stripe.Group.Code
+	shardBytes := stripe.ShardBytes * uint64(code.ShardCount())
+	t.storedBytes += shardBytes
+	t.garbageBytes += scheduler.GetStripeGarbageBytes(status) * uint64(code.ShardCount()) / uint64(code.DataCount)
+	t.encoding.EncodedVolumeCount++
+	t.encoding.ShardBytes += shardBytes
+	t.encoding.UnavailableShardCount += uint64(code.ShardCount() - condition.presentCount)
+	if status.CountIndexReplicas() < len(status.Replicas) {
+		t.encoding.ConvertingVolumeCount++
+	}
+	return condition
+}
+
+// addTolerance counts a volume with live files in EncodingStatus.VolumeCountsByTolerance.
+func (t *volumeTotals) addTolerance(failureCount int) {
+	counts := &t.encoding.VolumeCountsByTolerance
+	if missingCount := failureCount + 1 - len(*counts); missingCount > 0 {
+		*counts = append(*counts, make([]uint64, missingCount)...)
+	}
+	if failureCount >= 0 {
+		(*counts)[failureCount]++
+	}
+}
+
+// describeEncoding completes the sums of volumeTotals.
+func (c *Controller) describeEncoding(sums *protocol.EncodingStatus, servers []*metadata.Server) *protocol.EncodingStatus {
+	status := &protocol.EncodingStatus{
+		IsPaused: c.state.Settings().EncodingPaused, EncodedVolumeCount: sums.EncodedVolumeCount, ConvertingVolumeCount: sums.ConvertingVolumeCount,
+		PendingVolumeCount: sums.PendingVolumeCount, FailingVolumeCount: sums.FailingVolumeCount, ShardBytes: sums.ShardBytes,
+		UnavailableShardCount: sums.UnavailableShardCount, VolumeCountsByTolerance: sums.VolumeCountsByTolerance,
+	}
+	if layout := scheduler.GetLayout(c.state, servers); layout.HasCode() {
+		status.Code = layout.Code.String()
+	}
+	return status
+}
+
+// addMemberMoves is addJobs for the moves of the members of groups.
+func (c *Controller) addMemberMoves(status *protocol.ClusterStatus, departureCounts map[uint64]departureCount) {
+	for _, group := range c.state.ListGroups() {
+		for _, learner := range group.ListLearners() {
+			source := group.Members[learner.Index]
+			count := departureCounts[source.Disk]
+			count.total++
+			if !c.health.isReachable(learner.Server) || c.stripes.getStall(learner.Server) >= scheduler.GetShardStallTimeout(group) {
+				count.stalled++
+				status.StalledMoveCount++
+			}
+			departureCounts[source.Disk] = count
+			if status.MoveCount++; status.MoveCount > maxStatusJobCount {
+				continue
+			}
+			move := &protocol.Move{Group: group.ID, Source: c.getAddress(source.Server), Target: c.getAddress(learner.Server), SizeBytes: group.ShardBytes}
+			if report := c.state.GetMemberReport(group.ID, learner); report.IsKnown(0) {
+				move.CopiedBytes = group.ShardBytes / uint64(group.VolumeCount) * uint64(max(group.VolumeCount-report.CountMissingShards(), 0))
+			}
+			status.Moves = append(status.Moves, move)
+		}
+	}
+}
+
+// describeStripe adds what detail has about encoding.
+func (c *Controller) describeStripe(detail *protocol.VolumeDetail, status metadata.VolumeStatus, assessor *replicaAssessor) {
+	detail.IsBeingEncoded = status.PendingStripe != nil
+	if status.Stripe == nil {
+		detail.TolerableFailureCount = int32(assessor.countTolerableFailures(status, 0))
+		return
+	}
+	group := status.Stripe.Group
+	detail.TolerableFailureCount = int32(assessor.countTolerableFailures(status, assessor.assessStripe(status.Volume).presentCount))
+	detail.Stripe = &protocol.StripeDetail{
+		Number: status.Stripe.Number, Group: group.ID, DataCount: uint32(group.Code.DataCount), ParityCount: uint32(group.Code.ParityCount),
+		ShardBytes: status.Stripe.ShardBytes, GarbageBytes: scheduler.GetStripeGarbageBytes(status), IsRetiring: status.Stripe.IsRetiring,
+	}
+	for index, view := range assessor.listMembers(group) {
+		member, isLearner := group.Members[index], index >= group.Code.ShardCount()
+		detail.Stripe.Shards = append(detail.Stripe.Shards, &protocol.ShardDetail{
+			Index: member.Index, Server: member.Server, Address: c.getAddress(member.Server), Disk: member.Disk, IsLearner: isLearner,
+			Available: view.isAvailable && !view.MayLackShard(status.ID) && (!isLearner || view.HasShard(status.Volume)),
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/erasure/codec"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+const (
+	// groupsPerDisk trades the speed of a disk's repair against the number of combinations of failures that lose data (journal/stripe-metadata.md).
+	groupsPerDisk    = 16
+	encodingsPerDisk = 4
+	// blockOverheadDivisor covers the checksums of the blocks and the headers of the records.
+	blockOverheadDivisor = 256
+)
+
+// placeStripe returns the group, code and size of a new stripe with the disks of its members, or nil.
+func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
+	code := v.stripes.Code
+	if !v.stripes.HasCode() {
+		code = v.Stripe.Group.Code // The cluster has shrunk, but garbage must still be reclaimed.
+	}
+	liveBytes := v.getLiveBytes()
+	change := &metadata.StripeChange{DataCount: uint32(code.DataCount), ShardBytes: (liveBytes+liveBytes/blockOverheadDivisor)/uint64(code.DataCount) + shardOverheadBytes}
+	hasRoom := func(d *disk) bool {
+		return d.canTakeMove(change.ShardBytes) && !d.needsReplacement && !v.unidentifiedServers[d.server.ID]
+	}
+	isIdle := func(d *disk) bool { return v.unlimited || d.encodingCount < encodingsPerDisk }
+	groups := v.listOpenGroups()
+	members := v.chooseMembers(code, func(d *disk) bool { return d.groupCount < groupsPerDisk && hasRoom(d) && isIdle(d) })
+	hasBusyGroup := false
+	for index := 0; members == nil && index < len(groups); index++ {
+		if disks := v.listMemberDisks(groups[index].Members); groups[index].Code == code && allDisks(disks, hasRoom) {
+			if hasBusyGroup = true; allDisks(disks, isIdle) {
+				change.Group = groups[index].ID
+				return change, disks
+			}
+		}
+	}
+	// Once each group has a full disk, only more groups can use the rest. An outage or a move is waited for.
+	if members == nil && !hasBusyGroup && !v.getMoveSummary().hasOutage && !slices.ContainsFunc(v.stripes.groups, isMoving) {
+		members = v.chooseMembers(code, func(d *disk) bool { return hasRoom(d) && isIdle(d) })
+	}
+	if members == nil {
+		return nil, nil
+	}
+	for _, d := range members {
+		d.groupCount++
+	}
+	return change, members
+}
+
+func isMoving(group metadata.GroupStatus) bool { return len(group.ListLearners()) > 0 }
+
+func allDisks(disks []*disk, holds func(*disk) bool) bool {
+	return !slices.ContainsFunc(disks, func(d *disk) bool { return !holds(d) })
+}
+
+// listOpenGroups returns the groups that are correctly placed and in no move, those on the emptiest disks first. It sets disk.groupCount.
+func (p *Planner) listOpenGroups() []metadata.GroupStatus {
+	if p.stripes.openGroups != nil {
+		return p.stripes.openGroups
+	}
+	open, utilizations := []metadata.GroupStatus{}, make(map[uint32]float64, len(p.stripes.groups))
+	for _, group := range p.stripes.groups {
+		disks := p.listMemberDisks(group.Members)
+		for _, d := range disks {
+			d.groupCount++
+			utilizations[group.ID] += d.getSettledUtilization()
+		}
+		if !isMoving(group) && len(p.listMisplacedMembers(group.Code, disks)) == 0 {
+			open = append(open, group)
+		}
+	}
+	slices.SortFunc(open, func(a, b metadata.GroupStatus) int {
+		return cmp.Or(cmp.Compare(utilizations[a.ID], utilizations[b.ID]), cmp.Compare(a.ShardBytes, b.ShardBytes))
+	})
+	p.stripes.openGroups = open
+	return open
+}
+
+// listMisplacedMembers returns the indexes of the fewest disks without which the others are a correct placement.
+func (p *Planner) listMisplacedMembers(code codec.Code, disks []*disk) (indexes []int) {
+	peers := make([]replicaset.Domains, 0, codec.MaxShardCount)
+	for index, d := range disks {
+		if p.stripes.Admits(code, d.domains, peers) {
+			peers = append(peers, d.domains)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// chooseMembers returns the emptiest eligible disks that are a correct placement of code, or nil.
+func (p *Planner) chooseMembers(code codec.Code, isEligible func(*disk) bool) []*disk {
+	candidates := slices.DeleteFunc(slices.Clone(p.disks), func(d *disk) bool { return !d.isInService() || !isEligible(d) })
+	slices.SortStableFunc(candidates, func(a, b *disk) int { return cmp.Compare(a.getMoveLoad()+a.jitter, b.getMoveLoad()+b.jitter) })
+	var members []*disk
+	var peers []replicaset.Domains
+	for _, d := range candidates {
+		if !p.stripes.Admits(code, d.domains, peers) {
+			continue
+		}
+		if members, peers = append(members, d), append(peers, d.domains); len(members) == code.ShardCount() {
+			// Healthy reads go to the data shards, which would otherwise be on the emptiest disks.
+			slices.SortFunc(members, func(a, b *disk) int { return cmp.Compare(a.jitter, b.jitter) })
+			return members
+		}
+	}
+	return nil
+}
