@@ -124,6 +124,7 @@ type core struct {
 	token     atomic.Pointer[string]
 	assigners assignerCache
 	locations locationCache
+	locator   locator
 	abandoned abandonedSet
 	outages   *outageGuard // nil without ServeRemoteCallers.
 
@@ -184,6 +185,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.followMembers()
+	go c.followServers()
 	return c, nil
 }
 

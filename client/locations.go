@@ -146,8 +146,8 @@ func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*
 	timer := time.AfterFunc(slowCallDelay, func() {
 		current, isRecent := c.locations.getRecent(volume)
 		if !isRecent {
-			if response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: volume, IsForRouting: true}); err == nil {
-				current = c.locations.set(volume, c.connect(newLocations(response.Locations)))
+			if repeated, err := c.lookUpReplicas(ctx, volume); err == nil {
+				current = repeated
 			}
 		}
 		if slices.ContainsFunc(current, func(replica *rpc.Client) bool { return !slices.Contains(replicas, replica) }) {
@@ -170,11 +170,14 @@ func (c *Client) transferToReplicas(ctx context.Context, kind callKind, id filei
 	return c.retryTransfer(ctx, callScope{kind, id.Volume}, sends, isTransient, func() error {
 		repeated := c.locations.get(id.Volume)
 		if repeated == nil {
-			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume, IsForRouting: true})
-			if err != nil {
+			locate := c.locateForRead
+			if kind == callUpload || kind == callDelete { // These need the metadata nodes anyway.
+				locate = c.lookUpReplicas
+			}
+			var err error
+			if repeated, err = locate(ctx, id.Volume); err != nil {
 				return err
 			}
-			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
 		}
 		err := attempt(orderReplicas(repeated, id))
 		if isTransient(err) && (rpc.CodeOf(err) != rpc.Overloaded || rpc.IsDialError(err)) {

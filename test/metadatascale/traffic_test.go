@@ -145,7 +145,7 @@ func (t *traffic) lookUp(group *rpc.Group, scheduled time.Time) {
 // delete uses odd keys only, which leaves the even ones for verifyLoadedFiles.
 func (t *traffic) delete(group *rpc.Group, scheduled time.Time) {
 	file := protocol.PackFile(1+rand.Uint32N(t.size.volumeCount), rand.Uint32N(t.size.filesPerVolume-1)|1)
-	_, err := call(context.Background(), group, protocol.Delete, &protocol.DeleteRequest{Files: []uint64{file}})
+	_, err := call(context.Background(), group, protocol.Delete, &protocol.DeleteRequest{Files: []uint64{file}, IsRepeat: true})
 	t.deletes.Record(scheduled, err)
 }
 

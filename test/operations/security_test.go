@@ -217,16 +217,16 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 		return count
 	}
 	expired := c.authority.IssueToken(auth.ScopeAdmin, time.Now().Add(-time.Minute))
-	assert.Equal(t, 3, countAdmitted(c.metadata[2], expired), "as without a token")
-	assert.Equal(t, 3, countAdmitted(c.metadata[2], ""), "Lookup, Members and VerifyToken")
-	assert.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
-	assert.Equal(t, 5, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
-	assert.Equal(t, 8, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken, IssueReadToken and IndexListNodes")
-	assert.Equal(t, 43, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
-	assert.Equal(t, 3, countAdmitted(c.volumes[2], expired), "as without a token")
-	assert.Equal(t, 3, countAdmitted(c.volumes[2], ""), "Get, and Put and AnnounceUpload, which check an upload token")
-	assert.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
-	assert.Equal(t, 8, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
+	assert.Equal(t, 4, countAdmitted(c.metadata[2], expired), "as without a token")
+	assert.Equal(t, 4, countAdmitted(c.metadata[2], ""), "Lookup, Members, ListServerAddresses and VerifyToken")
+	assert.Equal(t, 4, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
+	assert.Equal(t, 6, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
+	assert.Equal(t, 9, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken, IssueReadToken and IndexListNodes")
+	assert.Equal(t, 45, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
+	assert.Equal(t, 4, countAdmitted(c.volumes[2], expired), "as without a token")
+	assert.Equal(t, 4, countAdmitted(c.volumes[2], ""), "Get, ListLocalVolumes, and Put and AnnounceUpload, which check an upload token")
+	assert.Equal(t, 5, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
+	assert.Equal(t, 9, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {

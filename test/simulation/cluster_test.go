@@ -94,6 +94,10 @@ func (s *simulation) addVolumeServer() {
 		m.disks = append(m.disks, s.newDisk())
 	}
 	s.labelMachine(m)
+	s.startVolumeServer(m)
+}
+
+func (s *simulation) startVolumeServer(m *machine) {
 	m.newService = func(system vfs.FS, directories []string, environment node.Environment) (node.Service, error) {
 		environment.Zone = m.zone
 		server, err := volumeserver.New(volumeserver.Config{

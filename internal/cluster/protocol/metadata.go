@@ -17,7 +17,7 @@ var (
 	Sync          = rpc.Declare[SyncRequest, SyncResponse](12, "Sync", rpc.RoleNode)
 	ListVolumes   = rpc.Declare[ListVolumesRequest, ListVolumesResponse](13, "ListVolumes", rpc.RoleNode)
 	Commit        = rpc.Declare[CommitRequest, CommitResponse](14, "Commit", rpc.RoleNode)
-	Delete        = rpc.Declare[DeleteRequest, Empty](15, "Delete", rpc.RoleNode)
+	Delete        = rpc.Declare[DeleteRequest, DeleteResponse](15, "Delete", rpc.RoleNode)
 	ReportHeld    = rpc.Declare[ReportHeldRequest, Empty](16, "ReportHeld", rpc.RoleNode)
 	LookupFiles   = rpc.Declare[LookupFilesRequest, LookupFilesResponse](17, "LookupFiles", rpc.RoleNode)
 	GetFileStates = rpc.Declare[GetFileStatesRequest, GetFileStatesResponse](18, "GetFileStates", rpc.RoleNode)

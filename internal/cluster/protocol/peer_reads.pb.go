@@ -396,9 +396,7 @@ func (x *ServerAddresses) GetDigest() uint64 {
 type VolumeIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
-	Volumes []uint32 `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
-	// The server's Location.public_address.
-	PublicAddress string `protobuf:"bytes,2,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	Volumes       []uint32 `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,13 +436,6 @@ func (x *VolumeIDs) GetVolumes() []uint32 {
 		return x.Volumes
 	}
 	return nil
-}
-
-func (x *VolumeIDs) GetPublicAddress() string {
-	if x != nil {
-		return x.PublicAddress
-	}
-	return ""
 }
 
 type ConfirmStoppedResponse struct {
@@ -517,10 +508,9 @@ const file_internal_cluster_protocol_peer_reads_proto_rawDesc = "" +
 	"\areports\x18\x01 \x01(\fR\areports\"G\n" +
 	"\x0fServerAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"L\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"%\n" +
 	"\tVolumeIDs\x12\x18\n" +
-	"\avolumes\x18\x01 \x03(\rR\avolumes\x12%\n" +
-	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\";\n" +
+	"\avolumes\x18\x01 \x03(\rR\avolumes\";\n" +
 	"\x16ConfirmStoppedResponse\x12!\n" +
 	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCountB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 

@@ -24,7 +24,8 @@ type ReplicaKey struct {
 	IsInSet bool
 	// IsSettled is set if the replica knows that no earlier set can serve a read, and that no delete of one can still be committed.
 	IsSettled bool
-	// HasAllTombstones is set if the replica has loaded its file states, is confirmed, and has every change up to its cursor.
+	// HasAllTombstones is set if the replica has loaded its file states, and has every change up to its cursor.
+	// It need not be confirmed: the reports of all replicas are a confirmation quorum.
 	HasAllTombstones bool
 	// HasDeleteIntent is set once the replica has begun to coordinate a delete of the key, whatever the outcome.
 	HasDeleteIntent                   bool

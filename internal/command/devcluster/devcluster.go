@@ -74,6 +74,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	defer os.Remove(clusterFile)
 
+	formerAddresses := listStoredVolumeAddresses(c.Dir)
 	metadataNodes, volumeNodes, err := c.prepareNodes(ctx)
 	if err != nil {
 		return err
@@ -108,6 +109,9 @@ func (c *Command) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		return err
+	}
+	if err := confirmRelocation(ctx, formerAddresses, metadataNodes, volumeNodes); err != nil && ctx.Err() == nil {
 		return err
 	}
 	var nodes []Node

@@ -23,7 +23,7 @@ var errNoCoordinator = errors.New("the request names no replica as its coordinat
 // Like the checks of validate.go, it belongs in replog.Proposal.Validate. coordinator may be nil.
 func (s *State) CheckDeleteCoordinator(volumeID uint32, coordinator *protocol.DeleteCoordinator) error {
 	volume := s.Volume(volumeID)
-	if volume == nil || volume.Import != nil || s.ClusterVersion() < version.Cluster4 {
+	if volume == nil || !volume.permitsPeerReads() || s.ClusterVersion() < version.Cluster4 {
 		return nil
 	}
 	if coordinator.GetReplica() == 0 {
@@ -40,6 +40,11 @@ func (s *State) CheckDeleteCoordinator(volumeID uint32, coordinator *protocol.De
 	return nil
 }
 
+// permitsPeerReads is true wherever protocol.Volume.PermitsPeerReads is. It never changes.
+func (v *Volume) permitsPeerReads() bool {
+	return v.Import == nil && v.Class.TTLSeconds == 0 && !v.Class.IsPrivate
+}
+
 // PermitsPeerReads reports whether every delete that can still be committed has passed CheckDeleteCoordinator.
 // It must not run concurrently with the application of a command.
 func (s *State) PermitsPeerReads() bool {
@@ -53,12 +58,20 @@ func (s *State) CountSettleableVolumes(server *ServerCursor) int {
 	return len(s.current.Load().listSettleableVolumes(server, s.window))
 }
 
-// ListFormerAddresses returns, sorted, the addresses for which a volume waits.
-func (s *State) ListFormerAddresses() []string {
+// ListFormerAddresses returns, sorted, the former addresses of the volumes for which isResolved returns false.
+func (s *State) ListFormerAddresses(isResolved func(*Volume) bool) (addresses []string) {
 	c := s.current.Load()
 	c.indexMutex.RLock()
 	defer c.indexMutex.RUnlock()
-	return slices.Sorted(maps.Keys(c.unsettled.byAddress))
+	for _, address := range slices.Sorted(maps.Keys(c.unsettled.byAddress)) {
+		if slices.ContainsFunc(c.unsettled.byAddress[address], func(id uint32) bool {
+			volume := s.Volume(id)
+			return volume != nil && !isResolved(volume)
+		}) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // CountUnsettledVolumes returns the number of volumes that have former addresses.

@@ -3,11 +3,11 @@ package metaserver
 import (
 	"context"
 	"hash/fnv"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -35,6 +35,22 @@ func (s *Server) startSettling(calls []heartbeatCall) {
 	}
 }
 
+// ListAwaitedAddresses implements statuspage.MetadataService. It omits the volumes that a running server is about to settle, and
+// those that still have a replica at a former address: that replica's absence is the problem to report.
+func (s *Server) ListAwaitedAddresses() []string {
+	isRunning := map[string]bool{}
+	for _, server := range s.state.Servers() {
+		isRunning[server.Location.Address] = isRunning[server.Location.Address] || s.liveness.IsRunning(server.ID)
+	}
+	return s.state.ListFormerAddresses(func(volume *metadata.Volume) bool {
+		former := volume.Membership.GetFormerAddresses()
+		return slices.ContainsFunc(former, func(address string) bool { return isRunning[address] }) ||
+			slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool {
+				return replicaset.CanCoordinateDelete(former, s.state.Server(replica.Server).Location.Address)
+			})
+	})
+}
+
 func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.ServerAddresses) (*protocol.ConfirmStoppedResponse, error) {
 	if err := checkReportSize(request); err != nil {
 		return nil, err
@@ -43,13 +59,10 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 	if err == nil {
 		err = read.waitForAll(ctx)
 	}
-	if err == nil {
-		err = s.state.CheckFinalized()
-	}
 	if err != nil {
 		return nil, err
 	}
-	awaited, command := s.state.ListFormerAddresses(), new(metadata.SettleMembership)
+	awaited, command := s.state.ListFormerAddresses(func(*metadata.Volume) bool { return false }), new(metadata.SettleMembership)
 	for _, address := range request.Addresses {
 		if slices.Contains(awaited, address) {
 			// A delayed command must not settle a later change.
@@ -66,7 +79,7 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 		return nil, err
 	}
 	volumeCount, _ := result.Value.(int)
-	return &protocol.ConfirmStoppedResponse{VolumeCount: uint32(min(volumeCount, math.MaxInt32))}, nil
+	return &protocol.ConfirmStoppedResponse{VolumeCount: uint32(volumeCount)}, nil
 }
 
 func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {

@@ -148,7 +148,7 @@ func (s *Server) registerProcedures() {
 	protocol.Sync.HandleInline(server, requireHistoryInline(s, requireMigratedInline(s, s.serveSync)))
 	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
 	protocol.Commit.HandleInline(server, requireHistoryInline(s, requireMigratedInline(s, s.serveCommit)))
-	protocol.Delete.Handle(server, requireHistory(s, requirePhase(s, metadata.MigrationComplete, s.serveDelete)))
+	protocol.Delete.Handle(server, requireHistory(s, requirePhase(s, metadata.MigrationComplete, s.serveCoordinatedDelete)))
 	protocol.GetLastDisks.Handle(server, s.serveGetLastDisks)
 	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
 	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))

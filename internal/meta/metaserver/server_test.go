@@ -69,7 +69,7 @@ func TestEveryNodeSeesAcknowledgedWrites(t *testing.T) {
 		record := call(c, second, protocol.LookupFiles, &protocol.LookupFilesRequest{Files: packFile(id)}).Records[0]
 		require.Len(t, record.Holders, 2)
 
-		call(c, first, protocol.Delete, &protocol.DeleteRequest{Files: packFile(id)})
+		call(c, first, protocol.Delete, newDeleteRequest(id))
 		_, err := protocol.Lookup.Call(t.Context(), c.nodes[third].client, &protocol.LookupRequest{FileId: id.String()})
 		require.Contains(t, []rpc.Code{rpc.NotFound, rpc.Unavailable}, rpc.CodeOf(err))
 		changes := call(c, second, protocol.Sync, &protocol.SyncRequest{Server: 1, Cursor: cursor})
@@ -82,7 +82,7 @@ func TestCommitAfterDeleteIsRefusedAtEveryNode(t *testing.T) {
 	c := startTestCluster(t, 3)
 	for round := range 30 {
 		id := c.assignFile(0)
-		call(c, round%3, protocol.Delete, &protocol.DeleteRequest{Files: packFile(id)})
+		call(c, round%3, protocol.Delete, newDeleteRequest(id))
 		require.Equal(t, metadata.Deleted, c.commitFile((round+1)%3, id))
 	}
 }
@@ -104,7 +104,7 @@ func TestSealedVolumeConfirmsOnlySavedFiles(t *testing.T) {
 	c.servers[0].statuses.Store(&[]*protocol.ReplicaStatus{
 		{Volume: run.Volume, Replica: 1}, {Volume: run.Volume, Replica: 2}, {Volume: run.Volume, Replica: 3},
 	})
-	call(c, 1, protocol.Delete, &protocol.DeleteRequest{Files: packFile(saved)})
+	call(c, 1, protocol.Delete, newDeleteRequest(saved))
 	c.waitUntil("the volume is dropped", func() bool { return call(c, 2, protocol.Lookup, &protocol.LookupRequest{Volume: run.Volume}).Dropped })
 	for method, expected := range map[string]int{http.MethodGet: 404, http.MethodDelete: 202} {
 		require.Equal(t, expected, c.send(1, method, "/"+saved.String()).Status, method)
@@ -127,7 +127,7 @@ func TestKeyThatWasNeverGrantedIsRefused(t *testing.T) {
 	var commitErr, deleteErr error
 	c.waitUntil("both calls are answered", func() bool {
 		_, commitErr = protocol.Commit.Call(t.Context(), c.nodes[1].client, newCommitRequest(id))
-		_, deleteErr = protocol.Delete.Call(t.Context(), c.nodes[1].client, &protocol.DeleteRequest{Files: packFile(id)})
+		_, deleteErr = protocol.Delete.Call(t.Context(), c.nodes[1].client, newDeleteRequest(id))
 		return rpc.CodeOf(commitErr) != rpc.Unavailable && rpc.CodeOf(deleteErr) != rpc.Unavailable
 	})
 	require.Equal(t, rpc.InvalidArgument, rpc.CodeOf(commitErr))
@@ -146,7 +146,7 @@ func TestMinorityRefusesRequests(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, reply.Status, path)
 		require.Equal(t, "1", reply.Header.Get("Retry-After"))
 	}
-	_, err := protocol.Delete.Call(t.Context(), c.nodes[0].client, &protocol.DeleteRequest{Files: packFile(id)})
+	_, err := protocol.Delete.Call(t.Context(), c.nodes[0].client, newDeleteRequest(id))
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	require.Equal(t, http.StatusOK, c.sendOnce(0, http.MethodGet, "/cluster/status").Status)
 	require.Len(t, call(c, 0, protocol.Members, &protocol.Empty{}).Members, 3)
@@ -243,4 +243,8 @@ func TestHTTPForms(t *testing.T) {
 		require.Equal(t, testCase.status, reply.Status, "%s %s: %s", testCase.method, testCase.path, reply.Error)
 		require.Contains(t, reply.Error, testCase.cause)
 	}
+}
+
+func newDeleteRequest(id fileid.ID) *protocol.DeleteRequest {
+	return &protocol.DeleteRequest{Files: packFile(id), Coordinators: []*protocol.DeleteCoordinator{{Replica: 1}}}
 }

@@ -53,7 +53,8 @@ func (o *Overview) assess(probeResults []error) {
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown
 	case !o.hasMajority():
 		o.Uploads = newVerdict(LevelFailing, "refused with 503")
-		o.Reads, o.Data = o.Uploads, newVerdict(LevelUnknown, "unknown: volume servers cannot report without a majority")
+		o.Reads = newVerdict(LevelFailing, "refused with 503, except in volumes whose replicas all run; see docs/outage-reads.md")
+		o.Data = newVerdict(LevelUnknown, "unknown: volume servers cannot report without a majority")
 	default:
 		unknown := newVerdict(LevelUnknown, "unknown: %s is not ready, so ask another metadata node", o.Address)
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown

@@ -37,6 +37,8 @@ type Overview struct {
 	ServerStates map[uint32]Verdict `json:"serverStates"`
 	// WaitingVolumes has, by the name of their readstate.State, the volumes that refuse reads until disks return or an operator acts.
 	WaitingVolumes map[string][]uint32 `json:"waitingVolumes"`
+	// AwaitedAddresses are the former addresses of the volumes that refuse deletes, because no server runs at any of those.
+	AwaitedAddresses []string `json:"awaitedAddresses"`
 
 	// isEvidenceStale is set if the node was behind the log while it collected Storage and the probes, or just before.
 	isEvidenceStale bool

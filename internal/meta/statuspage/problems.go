@@ -56,6 +56,8 @@ func (o *Overview) findProblems() []string {
 		`start the absent nodes, or run "smalti admin drain --no-wait" for the lost servers`)
 	if o.IsCurrent {
 		problems.addWaitingVolumes(o.WaitingVolumes)
+		addEach(&problems, "Former addresses of volumes whose deletes get 503 (start a server at one, or see "+protocol.ConfirmStoppedCommand+")",
+			o.AwaitedAddresses, func(address string) (string, bool) { return address, true })
 	}
 	addEach(&problems, "Metadata nodes that do not answer", o.Metadata, func(node MetadataNode) (string, bool) {
 		return node.Address, node.Report == nil

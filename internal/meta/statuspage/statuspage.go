@@ -43,6 +43,7 @@ type MetadataService interface {
 	ListRefusedServers() map[string]string
 	IsHistoryConfirmed() bool
 	ListWaitingVolumes() map[string][]uint32
+	ListAwaitedAddresses() []string
 	IsReachabilityKnown() bool
 	WaitForReachability(ctx context.Context) (isKnown bool)
 	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
@@ -121,7 +122,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.RefusedServers = s.ListRefusedServers()
 	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
 	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
-	overview.WaitingVolumes = s.ListWaitingVolumes()
+	overview.WaitingVolumes, overview.AwaitedAddresses = s.ListWaitingVolumes(), s.ListAwaitedAddresses()
 	overview.assess(probeResults)
 	return overview
 }

@@ -110,7 +110,7 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	for index, server := range replicas {
 		addresses[index] = server.Address()
 	}
-	if err := p.Session.Delete(ctx, file); err != nil {
+	if err := p.Session.Delete(ctx, file, new(protocol.DeleteCoordinator)); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)

@@ -16,10 +16,9 @@ import (
 func (s *Service) Delete(ctx context.Context, r *replica.Replica, key uint32) (size int64, err error) {
 	size = s.reads.NewReader(r).FindSize(ctx, key)
 	if !r.IsDeleted(key) {
-		if err := s.session.Delete(ctx, r.PackFile(key)); err != nil {
+		if err := r.CommitDelete(ctx, key); err != nil {
 			return 0, err
 		}
-		r.MarkDeleted([]uint32{key})
 	}
 	return size, s.ReplicateTombstone(ctx, r.PackFile(key), r.Volume(), r.ListAddresses())
 }

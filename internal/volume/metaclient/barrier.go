@@ -46,6 +46,7 @@ func (s *Session) runBarrier(b *Barrier) {
 	var changes *protocol.SyncResponse
 	if changes, b.err = s.synchronize(); b.err == nil {
 		b.pendingDeletes = changes.PendingDeletes
+		s.isBarrierLate.Store(false)
 	}
 	close(b.done)
 	if b.slowTimer.Stop() {
@@ -85,8 +86,12 @@ func (s *Session) synchronize() (*protocol.SyncResponse, error) {
 
 // WaitForBarrier returns a barrier that started after the call, and has succeeded.
 func (s *Session) WaitForBarrier(ctx context.Context, deadline time.Time) (*Barrier, error) {
-	for {
-		current := s.startBarrier()
+	return s.waitUntilBarrierSucceeds(ctx, deadline, s.startBarrier())
+}
+
+// waitUntilBarrierSucceeds returns current, or a later barrier if that fails.
+func (s *Session) waitUntilBarrierSucceeds(ctx context.Context, deadline time.Time, current *Barrier) (*Barrier, error) {
+	for ; ; current = s.startBarrier() {
 		if !current.wait(ctx, deadline) {
 			return nil, errNoMajority
 		}

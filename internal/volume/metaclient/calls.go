@@ -96,7 +96,7 @@ type metadataClient struct {
 	group         *rpc.Group
 	assign        *metadataCall[protocol.AssignRequest, protocol.AssignResponse]
 	commit        *metadataCall[protocol.CommitRequest, protocol.CommitResponse]
-	delete        *metadataCall[protocol.DeleteRequest, protocol.Empty]
+	delete        *metadataCall[protocol.DeleteRequest, protocol.DeleteResponse]
 	sync          *metadataCall[protocol.SyncRequest, protocol.SyncResponse]
 	lookup        *metadataCall[protocol.LookupRequest, protocol.LookupResponse]
 	lookupFiles   *metadataCall[protocol.LookupFilesRequest, protocol.LookupFilesResponse]

@@ -38,8 +38,8 @@ func TestMetadataThatChecksNoPositionIsRefused(t *testing.T) {
 		protocol.ListVolumes.Handle(server, func(context.Context, *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {
 			return new(protocol.ListVolumesResponse), nil
 		})
-		protocol.Delete.Handle(server, func(context.Context, *protocol.DeleteRequest) (*protocol.Empty, error) {
-			return new(protocol.Empty), nil
+		protocol.Delete.Handle(server, func(context.Context, *protocol.DeleteRequest) (*protocol.DeleteResponse, error) {
+			return new(protocol.DeleteResponse), nil
 		})
 	}))
 	_, err := s.metadata.listVolumes.callOnce(t.Context(), new(protocol.ListVolumesRequest))

@@ -44,25 +44,6 @@ func (s *Session) sendCommits(ctx context.Context, commits []Commit) ([]protocol
 	return response.GetStates(), err
 }
 
-// Delete commits a tombstone, within a second.
-func (s *Session) Delete(ctx context.Context, file uint64) error {
-	_, err := s.deletes.call(ctx, file)
-	return err
-}
-
-// DeleteFiles is Delete for background work.
-func (s *Session) DeleteFiles(ctx context.Context, files []uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
-	defer cancel()
-	_, err := s.sendDeletes(ctx, files)
-	return err
-}
-
-func (s *Session) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {
-	_, err := s.metadata.delete.call(ctx, &protocol.DeleteRequest{Files: files})
-	return make([]struct{}, len(files)), err
-}
-
 // LookupFile returns the linearizable state of a file, within a second.
 func (s *Session) LookupFile(ctx context.Context, file uint64) (*protocol.FileRecord, error) {
 	return s.lookups.call(ctx, file)

@@ -28,6 +28,8 @@ type feed struct {
 	// node below it may not know that this server has one of them, and would omit
 	// that volume's deletes.
 	listedIndex uint64
+	// permitsPeerReads is set once a response with protocol.SyncResponse.PermitsPeerReads is applied.
+	permitsPeerReads bool
 	// reloadSlot is held while the volumes are listed, and is taken before mutex.
 	reloadSlot chan struct{}
 	// restartCount is the highest of any response. It is written under mutex.
@@ -76,6 +78,7 @@ func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncRespo
 		}
 	}
 	s.applyTombstones(changes.Tombstones)
+	s.feed.permitsPeerReads = s.feed.permitsPeerReads || changes.PermitsPeerReads
 	return changes.Cursor >= s.feed.listedIndex, nil
 }
 

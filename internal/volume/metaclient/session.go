@@ -96,11 +96,13 @@ type Session struct {
 	feed         feed
 	barriers     async.Coalescer[Barrier]
 	pacer        *barrierPacer
-	clock        *async.Lease[timebounds.Bounds]
-	heartbeats   heartbeatState
-	commits      batcher[Commit, protocol.FileState]
-	deletes      batcher[uint64, struct{}]
-	lookups      batcher[uint64, *protocol.FileRecord]
+	// isBarrierLate is set from a barrier that failed or outlasted barrierHedgeDelay, until one succeeds.
+	isBarrierLate atomic.Bool
+	clock         *async.Lease[timebounds.Bounds]
+	heartbeats    heartbeatState
+	commits       batcher[Commit, protocol.FileState]
+	deletes       batcher[pendingDelete, string]
+	lookups       batcher[uint64, *protocol.FileRecord]
 }
 
 // New returns a session that is not registered until Run.

@@ -26,7 +26,9 @@ type File struct {
 
 	replica Reader
 	key     uint32
-	local   *storage.Reader // nil if there is no usable local copy, or while cached suffices.
+	// reported, unless nil, is what the replicas have reported in place of a lookup.
+	reported *protocol.FileRecord
+	local    *storage.Reader // nil if there is no usable local copy, or while cached suffices.
 	// encoded is set instead of local at an index replica.
 	encoded *stripeclient.File
 	// cached is the last block that was found in the read cache, or nil.

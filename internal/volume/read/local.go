@@ -25,10 +25,12 @@ func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 	isLocal, err = r.runHedged(ctx, hedgedRead{
 		readLocal:    func() { local.reader, local.err = r.Store().Open(key) },
 		discardLocal: local.release,
-		readRemote: func(ctx context.Context) error {
-			record, err := r.LookupSaved(ctx, key)
-			if err != nil {
-				return err
+		readRemote: func(ctx context.Context) (err error) {
+			record := f.reported
+			if record == nil {
+				if record, err = r.LookupSaved(ctx, key); err != nil {
+					return err
+				}
 			}
 			remote, err := r.OpenRemote(ctx, key, record, AccessContent)
 			if err == nil {

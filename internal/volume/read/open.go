@@ -21,7 +21,7 @@ func (r Reader) Open(ctx context.Context, key uint32) (*File, error) {
 func (r Reader) OpenAfter(ctx context.Context, key uint32, barrier *metaclient.Barrier) (*File, error) {
 	if r.IsDeleted(key) { // Reads of a deleted file do not keep it open.
 		if barrier == nil { // A recovery that this server has not yet seen may have voided the tombstone.
-			if _, err := r.service.session.WaitForBarrier(ctx, time.Now().Add(metaclient.RequestTimeout)); err != nil {
+			if _, _, err := r.waitForBarrierOrPeers(ctx, key, time.Now().Add(metaclient.RequestTimeout)); err != nil {
 				return nil, err
 			}
 		}
@@ -63,8 +63,11 @@ func (r Reader) openOnce(ctx context.Context, key uint32, barrier *metaclient.Ba
 		if r.service.session.IsBarrierDelayed() {
 			r.startPrefetch(key)
 		}
-		if barrier, err = r.service.session.WaitForBarrier(ctx, deadline); err != nil {
+		var reported *protocol.FileRecord
+		if barrier, reported, err = r.waitForBarrierOrPeers(ctx, key, deadline); err != nil {
 			return nil, err
+		} else if reported != nil {
+			return r.openReported(ctx, key, reported)
 		}
 	}
 	if loading != nil {

@@ -1,7 +1,7 @@
 // Package read opens and reads saved files: from the read cache, the local disk or other replicas.
 //
 // A local copy is served only if package replica has verified it, and only after a
-// barrier: a Sync call that started after the read arrived.
+// barrier, which is a Sync call that started after the read arrived, or after the reports of all replicas.
 package read
 
 import (
@@ -31,6 +31,7 @@ type Service struct {
 	// readers run the reads of the local disks. Those are tasks of their disk, because a hung one cannot be joined.
 	readers *async.WorkerPool
 
+	peers      peerChecker
 	offers     offerSet
 	copyHedger rpc.Hedger
 	diskHedges *semaphore.Weighted
@@ -38,7 +39,7 @@ type Service struct {
 	sourceLatencies sourceLatencies
 }
 
-type metrics struct{ remoteReads, hedgedReads prometheus.Counter }
+type metrics struct{ remoteReads, hedgedReads, peerReads, peerCalls prometheus.Counter }
 
 // New returns a service, and registers its procedures.
 func New(manager *replica.Manager, cache *readcache.Cache) *Service {
@@ -51,15 +52,22 @@ func New(manager *replica.Manager, cache *readcache.Cache) *Service {
 		metrics: metrics{
 			remoteReads: config.NewCounter("remote_reads_total", "Reads that were served from another replica's copy."),
 			hedgedReads: config.NewCounter("hedged_reads_total", "Reads that were also sent to another replica, because the local disk was slow."),
+			peerReads:   config.NewCounter("peer_reads_total", "Reads that the replicas decided without the metadata nodes."),
+			peerCalls:   config.NewCounter("peer_check_calls_total", "Calls that ask another server about a batch of such reads."),
 		},
 	}
+	s.peers.service = s
+	protocol.CheckFiles.HandleInline(config.RPC, s.handleCheckFiles)
 	protocol.ReadCopy.HandleInline(config.RPC, s.handleReadCopy)
 	protocol.OfferDisplacedCopy.Handle(config.RPC, s.recordOffer)
 	return s
 }
 
 // Wait follows replica.Manager.Run, and returns when the service's goroutines have ended.
-func (s *Service) Wait() { s.workers.Stop() }
+func (s *Service) Wait() {
+	s.peers.waitForCalls()
+	s.workers.Stop()
+}
 
 // Reader reads the files of one replica's volume.
 type Reader struct {

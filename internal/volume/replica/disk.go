@@ -34,6 +34,7 @@ type Disk struct {
 	wakeCreation, wakeErasure     async.Signal
 	wakeMarkWrites, wakeMarkReads async.Signal
 	tombstoneSyncs                syncQueue
+	deleteIntents                 intentTable
 	stopWorkers                   context.CancelFunc
 	quarantine                    *quarantine.Directory
 	// observedRetirements has the storage.ReplicaID of each unerased replica that was in service until its retirement.

@@ -148,7 +148,8 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 			replica.SetMissingCount(protocol.UnknownMissingCount)
 		}
 		m.replicas[volume.Id] = replica
-		if replica.hasFencedEarlierVotes() {
+		// A read without the log needs the states. Maintenance loads those of a sealed replica at once, but at a limited rate.
+		if volume.State != protocol.VolumeState_VOLUME_STATE_SEALED {
 			replica.StartLoading()
 		}
 		if replica.isLearner() {

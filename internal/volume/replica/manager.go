@@ -10,7 +10,7 @@
 //
 //  1. Manager.mutex
 //  2. Replica.mutex
-//  3. One of the leaves: the mutexes of admission, lineage, missedKeys, openFileShard,
+//  3. One of the leaves: the mutexes of admission, intentTable, lineage, missedKeys, openFileShard,
 //     readFaultSet, reportQueue, syncQueue and UncommittedSet
 //  4. The locks of packages catalog and storage
 package replica

@@ -83,4 +83,7 @@ func (m *Manager) TakeRetiredStores(d *Disk) (retired []*storage.ReplicaStore) {
 }
 
 // ForgetRetirement follows the erasure of a retired store.
-func (d *Disk) ForgetRetirement(id storage.ReplicaID) { d.observedRetirements.Delete(id) }
+func (d *Disk) ForgetRetirement(id storage.ReplicaID) {
+	d.observedRetirements.Delete(id)
+	d.deleteIntents.removeReplica(id)
+}

@@ -3,12 +3,15 @@ package volumeserver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
@@ -81,6 +84,18 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 		return 0, err
 	}
 	defer release()
+	// A refusal ends within a heartbeat or two: the replica set settles, or this server learns that its replica is gone.
+	for deadline := time.Now().Add(timeouts.Request); ; {
+		size, err = s.deleteOnce(ctx, id)
+		if !errors.Is(err, metaclient.ErrCoordinatorRefused) || time.Until(deadline) < 2*deleteRetryDelay || !async.Sleep(ctx, deleteRetryDelay) {
+			return size, err
+		}
+	}
+}
+
+const deleteRetryDelay = 50 * time.Millisecond
+
+func (s *Server) deleteOnce(ctx context.Context, id fileid.ID) (size int64, err error) {
 	local, err := s.resolveForWrite(ctx, id)
 	if errors.Is(err, replica.ErrDropped) {
 		return 0, nil

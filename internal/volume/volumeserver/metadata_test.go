@@ -79,11 +79,11 @@ func newFakeMetadata(server *rpc.Server) *fakeMetadata {
 		return new(protocol.GetLastDisksResponse)
 	})
 	handleProcedure(m, server, "Commit", protocol.Commit, m.commit)
-	handleProcedure(m, server, "Delete", protocol.Delete, func(request *protocol.DeleteRequest) *protocol.Empty {
+	handleProcedure(m, server, "Delete", protocol.Delete, func(request *protocol.DeleteRequest) *protocol.DeleteResponse {
 		for _, file := range request.Files {
 			m.deleteKey(uint32(file))
 		}
-		return &protocol.Empty{}
+		return new(protocol.DeleteResponse)
 	})
 	handleProcedure(m, server, "ReportHeld", protocol.ReportHeld, m.reportHeld)
 	handleProcedure(m, server, "LookupFiles", protocol.LookupFiles, m.lookupFiles)

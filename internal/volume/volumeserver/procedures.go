@@ -23,6 +23,7 @@ const readMemory = 32 << 10
 func (s *Server) registerProcedures(server *rpc.Server) {
 	protocol.Put.HandleInline(server, s.handlePut)
 	protocol.Get.HandleInline(server, s.handleGet)
+	protocol.ListLocalVolumes.Handle(server, s.listLocalVolumes)
 	protocol.Remove.Handle(server, s.handleRemove)
 	protocol.Abandon.Handle(server, s.handleAbandon)
 	protocol.AnnounceUpload.Handle(server, s.handleAnnounceUpload)
