@@ -127,9 +127,11 @@ func New(config Config) *Session {
 	return s
 }
 
+// SetInventory must precede every other call. A request can start a barrier before Run does.
+func (s *Session) SetInventory(inventory Inventory) { s.inventory = inventory }
+
 // Run registers the server and sends heartbeats until ctx ends.
-func (s *Session) Run(ctx context.Context, inventory Inventory) {
-	s.inventory = inventory
+func (s *Session) Run(ctx context.Context) {
 	registrationCtx, endRegistration := context.WithCancel(ctx)
 	defer endRegistration()
 	s.endRegistration = endRegistration

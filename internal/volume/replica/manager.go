@@ -104,6 +104,7 @@ func NewManager(config Config) *Manager {
 	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
+	m.session.SetInventory(m)
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
 	protocol.PersistVolume.Handle(config.RPC, m.persistVolume)
 	protocol.PersistMove.Handle(config.RPC, m.persistMove)
@@ -137,7 +138,7 @@ func (m *Manager) AddDiskWorker(run func(context.Context, *Disk)) {
 // Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
 	m.workers.Go(m.runServerListUpdates)
-	m.session.Run(ctx, m)
+	m.session.Run(ctx)
 	m.cancel()
 	m.workers.Wait(context.Background())
 	return nil
