@@ -27,7 +27,10 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 	response, planner, assessor := new(protocol.CompactResponse), c.newPlanner(), c.newReplicaAssessor()
 	var grants []*metadata.VolumeChange
 	for _, target := range targets {
-		status, _ := c.state.GetVolumeStatus(target.Volume)
+		status, found := c.state.GetVolumeStatus(target.Volume)
+		if !found {
+			continue // It was dropped since the pass began.
+		}
 		previousCount := response.RemainingCount
 		for index, report := range status.Statuses {
 			if report.FinishedCompactionGrant > target.LastGrant || !assessor.isAvailable(status.Volume, status.Replicas[index]) ||
