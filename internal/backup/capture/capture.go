@@ -212,6 +212,7 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 	if end.ImportSettings != nil {
 		settings := proto.CloneOf(cmp.Or(b.start.ImportSettings, new(protocol.ImportSettings)))
 		settings.FirstReserved, settings.EndReserved = end.ImportSettings.FirstReserved, end.ImportSettings.EndReserved
+		settings.ExcludedBounds = end.ImportSettings.ExcludedBounds
 		end.ImportSettings = settings
 	}
 	manifest.Cluster, manifest.VolumeCeiling = end, b.computeCeiling(end)

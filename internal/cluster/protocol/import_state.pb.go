@@ -39,8 +39,10 @@ type ImportSettings struct {
 	IsSuspended bool `protobuf:"varint,6,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// The suspension includes the volumes that are cut over, since release 0.3.0 may have undone deletes in them.
 	SuspendsCutovers bool `protobuf:"varint,7,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Ascending pairs of a first id and an end. These ids are not reserved: a log that lacked the reservation gave them to volumes.
+	ExcludedBounds []uint32 `protobuf:"varint,8,rep,packed,name=excluded_bounds,json=excludedBounds,proto3" json:"excluded_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportSettings) Reset() {
@@ -120,6 +122,13 @@ func (x *ImportSettings) GetSuspendsCutovers() bool {
 		return x.SuspendsCutovers
 	}
 	return false
+}
+
+func (x *ImportSettings) GetExcludedBounds() []uint32 {
+	if x != nil {
+		return x.ExcludedBounds
+	}
+	return nil
 }
 
 // ImportState describes one SeaweedFS volume. Its files are stored in parts: volumes that get no
@@ -278,7 +287,7 @@ var File_internal_cluster_protocol_import_state_proto protoreflect.FileDescripto
 
 const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\"\x88\x02\n" +
+	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\"\xb1\x02\n" +
 	"\x0eImportSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
@@ -288,7 +297,8 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x12!\n" +
 	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\x12+\n" +
-	"\x11suspends_cutovers\x18\a \x01(\bR\x10suspendsCutovers\"\xcf\x03\n" +
+	"\x11suspends_cutovers\x18\a \x01(\bR\x10suspendsCutovers\x12'\n" +
+	"\x0fexcluded_bounds\x18\b \x03(\rR\x0eexcludedBounds\"\xcf\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +

@@ -2,6 +2,9 @@ package protocol
 
 import (
 	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -20,7 +23,60 @@ var (
 
 // IsReserved reports whether a volume id is reserved for imports. The receiver may be nil.
 func (x *ImportSettings) IsReserved(volume uint32) bool {
-	return x.GetFirstReserved() <= volume && volume < x.GetEndReserved()
+	first, end := x.FindReservedRange(volume)
+	return first < end
+}
+
+// FindReservedRange returns the longest run of reserved ids that includes volume, or two zeros. The receiver may be nil.
+func (x *ImportSettings) FindReservedRange(volume uint32) (first, end uint32) {
+	first, end = x.GetFirstReserved(), x.GetEndReserved()
+	if volume < first || volume >= end {
+		return 0, 0
+	}
+	passedCount, _ := slices.BinarySearch(x.ExcludedBounds, volume+1)
+	if passedCount%2 == 1 {
+		return 0, 0
+	}
+	if passedCount > 0 {
+		first = x.ExcludedBounds[passedCount-1]
+	}
+	if passedCount < len(x.ExcludedBounds) {
+		end = x.ExcludedBounds[passedCount]
+	}
+	return first, end
+}
+
+// CountReservedIDs returns the number of ids for which IsReserved holds.
+func (x *ImportSettings) CountReservedIDs() uint32 {
+	idCount := x.GetEndReserved() - x.GetFirstReserved()
+	for bounds := range slices.Chunk(x.GetExcludedBounds(), 2) {
+		idCount -= bounds[1] - bounds[0]
+	}
+	return idCount
+}
+
+// ExcludeVolumes returns a copy of x that reserves none of ids, or x if it already reserves none.
+func (x *ImportSettings) ExcludeVolumes(ids []uint32) *ImportSettings {
+	bounds := slices.Clone(x.GetExcludedBounds())
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if x.IsReserved(id) {
+			bounds = append(bounds, id, id+1)
+		}
+	}
+	if len(bounds) == len(x.GetExcludedBounds()) {
+		return x
+	}
+	slices.Sort(bounds)
+	excluded := proto.CloneOf(x)
+	excluded.ExcludedBounds = nil
+	for _, bound := range bounds {
+		if last := len(excluded.ExcludedBounds) - 1; last >= 0 && excluded.ExcludedBounds[last] == bound { // Two runs are adjacent.
+			excluded.ExcludedBounds = excluded.ExcludedBounds[:last]
+		} else {
+			excluded.ExcludedBounds = append(excluded.ExcludedBounds, bound)
+		}
+	}
+	return excluded
 }
 
 // SelectNewer returns the settings with the higher revision, or x if those are equal. Either may be nil.

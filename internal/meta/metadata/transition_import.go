@@ -57,7 +57,7 @@ func (t transition) configureImports(command *ConfigureImports) error {
 	}
 	settings := &protocol.ImportSettings{
 		Revision: max(previous.GetRevision(), command.GetBaseRevision()) + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
-		OldMasters: previous.GetOldMasters(), IsFinished: phase.IsFinished(), IsSuspended: phase.IsSuspended() && t.version.Get() >= version.Cluster4,
+		ExcludedBounds: previous.GetExcludedBounds(), OldMasters: previous.GetOldMasters(), IsFinished: phase.IsFinished(), IsSuspended: phase.IsSuspended() && t.version.Get() >= version.Cluster4,
 	}
 	settings.SuspendsCutovers = settings.IsSuspended && (previous.GetSuspendsCutovers() || request.SuspendsCutovers)
 	if request.SetsOldMasters {

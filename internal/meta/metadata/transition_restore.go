@@ -109,7 +109,9 @@ func (t transition) beginRestore(request *protocol.ChangeRestoreRequest) error {
 	// A reader that saw only the new settings would take the ids for dropped ones.
 	t.unknownVolumes.Store(new(append([]*VolumeRange{ids}, t.listUnknownVolumes()...)))
 	// Without reserved ids, these settings still have to supersede those in the catalogs.
-	t.importSettings.Store(&protocol.ImportSettings{Revision: previous.Revision + 1, FirstReserved: reserved.GetFirstReserved(), EndReserved: reserved.GetEndReserved()})
+	t.importSettings.Store(&protocol.ImportSettings{
+		Revision: previous.Revision + 1, FirstReserved: reserved.GetFirstReserved(), EndReserved: reserved.GetEndReserved(), ExcludedBounds: reserved.GetExcludedBounds(),
+	})
 	return nil
 }
 
@@ -163,7 +165,7 @@ func (t transition) finishRestore(request *protocol.ChangeRestoreRequest, ids *V
 	t.unknownVolumes.Store(new(append(ranges, t.listUnknownVolumes()[1:]...)))
 	previous, source := t.importSettings.Load(), request.ImportSettings
 	t.importSettings.Store(&protocol.ImportSettings{
-		Revision: previous.Revision + 1, FirstReserved: previous.FirstReserved, EndReserved: previous.EndReserved, OldMasters: source.GetOldMasters(),
+		Revision: previous.Revision + 1, FirstReserved: previous.FirstReserved, EndReserved: previous.EndReserved, ExcludedBounds: previous.ExcludedBounds, OldMasters: source.GetOldMasters(),
 		IsFinished: source.GetIsFinished(), IsSuspended: previous.IsSuspended || source.GetIsSuspended(), SuspendsCutovers: source.GetSuspendsCutovers(),
 	})
 	return nil

@@ -102,7 +102,7 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	if err != nil {
 		return nil, err
 	}
-	response.FirstReserved, response.EndReserved = imported.Settings.FirstReserved, imported.Settings.EndReserved
+	response.FirstReserved, response.EndReserved = imported.Settings.FindReservedRange(l.Volume)
 	if !l.isFile {
 		return response, nil
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -38,6 +39,17 @@ func (s importStates) add(volume *MergedVolume, reports []*protocol.Evidence) {
 		s[state.Source] = map[uint32]*protocol.ImportState{}
 	}
 	s[state.Source][volume.Id] = state
+}
+
+// excludeUsedIDs removes the ids of volumes from the reserved ones. An earlier rebuild may have lacked every disk with the reservation.
+func (p *planner) excludeUsedIDs() error {
+	for _, source := range slices.Sorted(maps.Keys(p.imports)) {
+		if _, isUsed := slices.BinarySearch(p.usedIDs, source); isUsed {
+			return fmt.Errorf("the id %d is that of an imported volume, and of one that was created after a rebuild without the import's servers; stop the servers of the one to set aside", source)
+		}
+	}
+	p.cluster.ImportSettings = p.cluster.ImportSettings.ExcludeVolumes(p.usedIDs)
+	return nil
 }
 
 // mergeImports suspends the import, since an absent disk may have import volumes of which no source has a trace.

@@ -62,6 +62,8 @@ type planner struct {
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
 	imports importStates
+	// usedIDs has, ascending, the ids of the plan's volumes.
+	usedIDs []uint32
 }
 
 func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
@@ -96,13 +98,16 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 			return nil, err
 		}
 	}
+	if err := p.excludeUsedIDs(); err != nil {
+		return nil, err
+	}
 	reserved := p.cluster.ImportSettings
 	end, skippedCount := uint64(max(p.highestVolume+1, reserved.GetEndReserved())), drawSkippedVolumeCount(p.recoveryCount)
 	if end+skippedCount >= math.MaxUint32 {
 		return nil, fmt.Errorf("no volume ids are left above %d", end)
 	}
 	p.skipVolumesBelow(uint32(end + skippedCount))
-	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
+	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
 	if p.summary.PartialVolumeCount > 0 {
@@ -254,6 +259,7 @@ func (p *planner) addVolume(volume *MergedVolume) error {
 		return nil
 	}
 	p.summary.VolumeCount++
+	p.usedIDs = append(p.usedIDs, volume.Id)
 	p.ensureCollection(volume.Class)
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
 	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
