@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -73,6 +74,16 @@ func TestMaintenanceOfARack(t *testing.T) {
 	output, _ := c.NewCommand("admin", "ok-to-stop", "--rack", "rack-1").CombinedOutput()
 	if !strings.Contains(string(output), "fewer than two verified copies") {
 		requireRefusal("fewer than two verified copies", "admin", "ok-to-stop", "--rack", "rack-2")
+	}
+
+	// With one server outside maintenance, uploads and the status must treat the others as usual.
+	for _, action := range [][]string{{"start", "--for", "1m"}, {"stop"}} {
+		var commands errgroup.Group
+		for _, rack := range []string{"rack-1", "rack-2"} {
+			commands.Go(c.NewCommand(slices.Concat([]string{"admin", "maintenance"}, action, []string{"--rack", rack})...).Run)
+		}
+		require.NoError(t, commands.Wait())
+		waitForSuccess("status", "--check")
 	}
 
 	cluster.Stop(node)

@@ -115,7 +115,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 
 // isExcludedFromUploads is the only reason for which a reachable server gets neither assigns nor new replicas.
 func (s *Server) isExcludedFromUploads(server uint32) bool {
-	return s.liveness.IsIsolated(server) || s.state.Server(server).IsInMaintenance()
+	return s.liveness.IsIsolated(server) || s.controller.IsDrainedForMaintenance(server)
 }
 
 func (s *Server) takesUploads(server uint32) bool {
