@@ -20,6 +20,8 @@ func (s *Server) registerCollectionProcedures(server *rpc.Server) {
 	protocol.GetCollection.Handle(server, s.serveGetCollection)
 	protocol.IssueReadToken.Handle(server, s.serveIssueReadToken)
 	protocol.ExpireFile.Handle(server, s.serveExpireFile)
+	protocol.ListNamedTokens.Handle(server, s.serveListNamedTokens)
+	protocol.ChangeNamedTokens.Handle(server, s.serveChangeNamedTokens)
 }
 
 func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) (*protocol.Collection, error) {

@@ -2,7 +2,6 @@ package volumeserver
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -21,7 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
-// This file decides who may read or delete the files of a collection, and how their replies are cached.
+// This file decides who may read the files of a collection, and how their replies are cached.
 
 // readAccess is what the caller of a read has presented.
 type readAccess struct {
@@ -40,12 +39,16 @@ func (s *Server) getHTTPAccess(r *http.Request) (readAccess, error) {
 	return access, s.auth.Authorize(r, auth.ScopeAPI)
 }
 
-func getFrameAccess(request *protocol.GetRequest, role rpc.Role) (readAccess, error) {
+func getFrameAccess(ctx context.Context, request *protocol.GetRequest) (readAccess, error) {
 	access := readAccess{token: request.ReadToken, reservedCollection: request.Id.GetReservedCollection()}
-	if access.reservedCollection != "" && role < rpc.RoleClient {
-		return access, rpc.Errorf(rpc.PermissionDenied, "a reserved collection needs the role %s; the connection has the role %s", rpc.RoleClient, role)
+	if access.reservedCollection == "" {
+		return access, nil
 	}
-	return access, nil
+	caller, err := rpc.IdentifyCaller(ctx)
+	if err == nil && caller.Role < rpc.RoleClient {
+		return access, rpc.Errorf(rpc.PermissionDenied, "a reserved collection needs the role %s; the connection has the role %s", rpc.RoleClient, caller.Role)
+	}
+	return access, err
 }
 
 // checkReservedCollection keeps the files of a reserved collection from all callers but those that name it, and those from all other files.
@@ -57,20 +60,6 @@ func checkReservedCollection(id fileid.ID, actualName, statedName string) error 
 		return rpc.Errorf(rpc.PermissionDenied, "file %v is not in a reserved collection named %.64q", id, statedName)
 	}
 	return nil
-}
-
-// checkDeletable applies checkReservedCollection to a delete.
-func (s *Server) checkDeletable(ctx context.Context, id fileid.ID, reservedCollection string) error {
-	local, err := s.resolveForWrite(ctx, id)
-	switch {
-	case errors.Is(err, replica.ErrDropped):
-		return nil
-	case errors.Is(err, replica.ErrReserved):
-		return checkReservedCollection(id, "", reservedCollection)
-	case err != nil:
-		return err
-	}
-	return checkReservedCollection(id, local.Volume().Class.GetCollection(), reservedCollection)
 }
 
 // openFile also returns the result of formatCacheControl. It does not distinguish an id that was never issued from a file that was never saved.

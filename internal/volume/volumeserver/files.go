@@ -100,11 +100,14 @@ func (s *Server) deleteOnce(ctx context.Context, id fileid.ID) (size int64, err 
 	if errors.Is(err, replica.ErrDropped) {
 		return 0, nil
 	}
-	if errors.Is(err, replica.ErrReserved) {
-		return s.imported.Delete(ctx, id.Needle())
+	isImported := errors.Is(err, replica.ErrReserved)
+	if err == nil || isImported {
+		err = s.recordDelete(ctx, id, local)
 	}
 	if err != nil {
 		return 0, err
+	} else if isImported {
+		return s.imported.Delete(ctx, id.Needle())
 	}
 	return s.deletes.Delete(ctx, local, id.Key())
 }

@@ -135,19 +135,19 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 	}
 	responder.Go(func() {
 		defer s.readBuffers.Unreserve(readMemory)
-		if err := s.serveGet(responder.Context(), request, responder.Role(), reply); err != nil {
+		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)
 		}
 	})
 }
 
 // serveGet calls reply, which must not retain the response, unless it fails.
-func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, role rpc.Role, reply func(*protocol.GetResponse, error)) error {
+func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
 	id, err := decodeID(request.Id)
 	if err != nil {
 		return err
 	}
-	access, err := getFrameAccess(request, role)
+	access, err := getFrameAccess(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*p
 	var size int64
 	id, err := decodeID(request)
 	if err == nil {
-		err = s.checkDeletable(ctx, id, request.ReservedCollection)
+		ctx, err = s.authorizeRemove(ctx, id, request)
 	}
 	if err == nil {
 		size, err = s.DeleteFile(ctx, id)
