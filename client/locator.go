@@ -18,6 +18,8 @@ const (
 	lookupHedgeDelay = 400 * time.Millisecond
 	// The list of servers is polled at an interval that doubles from minServerPollInterval, and returns to it after a change, or while it is empty.
 	minServerPollInterval = 250 * time.Millisecond
+	// pollDelayPerServer raises that minimum for a long list: every node has a client, and the list keeps changing while a cluster grows.
+	pollDelayPerServer = 5 * time.Millisecond
 	// A scan asks every server for its volumes. A read waits at most maxScanWait for it.
 	scanInterval = 10 * time.Second
 	scanTimeout  = 3 * time.Second
@@ -42,8 +44,9 @@ type locator struct {
 // followServers keeps the list of volume servers current, since it cannot be fetched once all metadata nodes are down.
 func (c *Client) followServers() {
 	for interval := minServerPollInterval; ; interval = min(2*interval, memberRefreshInterval) {
-		if hasChanged, err := c.refreshServers(); hasChanged || !c.locator.hasServers() && rpc.CodeOf(err) != rpc.Unimplemented {
-			interval = minServerPollInterval
+		hasChanged, err := c.refreshServers()
+		if serverCount := c.locator.countServers(); hasChanged || serverCount == 0 && rpc.CodeOf(err) != rpc.Unimplemented {
+			interval = max(minServerPollInterval, time.Duration(serverCount)*pollDelayPerServer)
 		}
 		if !async.Sleep(c.ctx, interval) {
 			return
@@ -51,10 +54,10 @@ func (c *Client) followServers() {
 	}
 }
 
-func (l *locator) hasServers() bool {
+func (l *locator) countServers() int {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.servers != nil
+	return len(l.servers.GetAddresses())
 }
 
 func (c *Client) refreshServers() (hasChanged bool, err error) {

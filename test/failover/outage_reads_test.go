@@ -34,9 +34,16 @@ func TestReadsContinueWithoutAnyMetadataNode(t *testing.T) {
 					contents[info.ID] = ""
 				}
 			}
+			expiring, err := writer.WithTTL(time.Hour).Upload(t.Context(), strings.NewReader("expiring"), client.Attributes{})
+			require.NoError(t, err)
+			expiringReplicas, err := writer.Lookup(t.Context(), expiring.ID)
+			require.NoError(t, err)
 			time.Sleep(time.Second) // A new client polls the list of servers four times a second.
 			stopNodes(c.MetadataNodes...)
 			defer cluster.Kill(c.MetadataNodes...)
+
+			status, _ := cluster.SendRequest(http.MethodGet, "http://"+expiringReplicas[0].Address+"/"+expiring.ID, nil, "")
+			require.Equal(t, http.StatusServiceUnavailable, status, "only the log can expire a file")
 
 			// Neither the gateway nor reader has looked up a volume.
 			for id, expected := range contents {

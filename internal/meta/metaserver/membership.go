@@ -83,13 +83,14 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 }
 
 func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
-	response, hash := new(protocol.ServerAddresses), fnv.New64a()
+	response := new(protocol.ServerAddresses)
 	for _, server := range s.state.Servers() {
 		if !server.Removed {
 			response.Addresses = append(response.Addresses, server.Location.Address)
-			_, _ = hash.Write([]byte(server.Location.Address + "\n")) // It never fails.
 		}
 	}
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(strings.Join(response.Addresses, " "))) // It never fails.
 	if response.Digest = hash.Sum64(); response.Digest == request.Digest {
 		response.Addresses = nil
 	}

@@ -25,8 +25,8 @@ func (s *Session) Delete(ctx context.Context, file uint64, coordinator *protocol
 	return err
 }
 
-// DeleteFiles repeats, as background work, tombstones that the log has had and lost.
-func (s *Session) DeleteFiles(ctx context.Context, files []uint64) error {
+// RepeatDeletes commits, as background work, tombstones that the log has had and lost.
+func (s *Session) RepeatDeletes(ctx context.Context, files []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
 	_, err := s.metadata.delete.call(ctx, &protocol.DeleteRequest{Files: files, IsRepeat: true})

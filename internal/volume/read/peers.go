@@ -34,7 +34,7 @@ func (r Reader) waitForBarrierOrPeers(ctx context.Context, key uint32, deadline 
 	})
 	switch {
 	case err != nil && peers.reports != nil:
-		return nil, nil, fmt.Errorf("%w; %v: %s", err, answer.Refusal(r.VolumeID()), peers)
+		return nil, nil, fmt.Errorf("%w; %s: %s", err, answer.Refusal(r.VolumeID()).Error(), peers)
 	case err != nil || barrier != nil:
 		return barrier, nil, err
 	}

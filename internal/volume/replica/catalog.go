@@ -115,7 +115,7 @@ func (m *Manager) LoadFileStates(ctx context.Context, d *Disk, id storage.Replic
 		files = append(files, protocol.PackFile(id.Volume, key))
 	}
 	for page := range slices.Chunk(files, maxReportLength) {
-		if err := m.session.DeleteFiles(ctx, page); err != nil {
+		if err := m.session.RepeatDeletes(ctx, page); err != nil {
 			return nil, err
 		}
 	}
