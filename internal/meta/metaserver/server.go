@@ -64,7 +64,7 @@ var _ node.Service = (*Server)(nil)
 // New restores the node's state from config.Directory, and registers its procedures.
 func New(config Config, environment node.Environment) (*Server, error) {
 	policy, err := scheduler.Config{
-		VolumeSizeBytes: config.VolumeSizeBytes, GarbageThreshold: config.GarbageThreshold, RepairGracePeriod: config.RepairGracePeriod,
+		VolumeSizeBytes: config.VolumeSizeBytes, GarbageThreshold: config.GarbageThreshold, RepairGracePeriod: config.RepairGracePeriod, EncodeAfter: config.EncodeAfter,
 	}.Resolve()
 	if err != nil {
 		return nil, err

@@ -128,6 +128,7 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 	addPart(counts.GetOneCopyVolumeCount(), "with one copy")
 	isAtRisk := len(parts) > 0
 	addPart(counts.GetTwoCopyVolumeCount(), "with two copies")
+	addPart(counts.GetMissingShardVolumeCount(), "with a shard that is missing or not verified yet")
 	addPart(counts.GetUnverifiedVolumeCount(), "with a copy that is not verified yet")
 	switch {
 	case isAtRisk:
@@ -140,6 +141,9 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 		return newVerdict(LevelOK, "every file has at least two copies; a replica is in maintenance in %s", countVolumes(counts.MaintenanceVolumeCount))
 	case counts.GetSharedDomainVolumeCount() > 0:
 		return newVerdict(LevelWarning, "every file has three copies; two share a %s in %s", storage.FailureDomain, countVolumes(counts.SharedDomainVolumeCount))
+	}
+	if storage.Encoding.GetEncodedVolumeCount() > 0 {
+		return newVerdict(LevelOK, "every file has three copies or all its shards")
 	}
 	return newVerdict(LevelOK, "every file has three copies")
 }
@@ -188,7 +192,7 @@ func AssessServer(server *protocol.ServerStatus) Verdict {
 
 // isFailed is false for a disk that was taken out of its server and whose replicas are replaced.
 func isFailed(disk *protocol.DiskDetail) bool {
-	return (disk.Missing || disk.Health == protocol.DiskHealth_DISK_HEALTH_FAILED) && (disk.ReplicaCount > 0 || disk.Path != "")
+	return (disk.Missing || disk.Health == protocol.DiskHealth_DISK_HEALTH_FAILED) && (!disk.IsEmpty() || disk.Path != "")
 }
 
 func isSlow(disk *protocol.DiskDetail) bool {

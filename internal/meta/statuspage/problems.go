@@ -116,7 +116,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus, refusa
 		return server.Location.GetAddress(), server.IsIsolated
 	})
 	addEach(p, "Volume servers that returned without their disks", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
-		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.ReplicaCount > 0 })
+		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return !disk.IsEmpty() })
 		return server.Location.GetAddress(), server.ReplacedBy != 0 && hasReplicas
 	})
 	addEach(p, "Volume servers with a failed or missing disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isFailed(disk.DiskDetail) })
@@ -135,6 +135,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus, refusa
 	p.add(storage.StalledMoveCount > 0, fmt.Sprintf("Moves that make no progress: %d; the logs of their targets have the cause", storage.StalledMoveCount))
 	p.add(storage.RepairPaused, "Repair is paused")
 	p.add(storage.CompactionPaused, "Compaction is paused")
+	p.add(storage.Encoding.GetIsPaused(), "Encoding is paused")
 }
 
 func isLowOnSpace(disk *protocol.DiskDetail) bool {
