@@ -27,8 +27,8 @@ type AdminCommand struct {
 	Rebalance      rebalanceCommand      `cmd:"" help:"Move replicas from the fullest disks to the emptiest."`
 	Seal           sealCommand           `cmd:"" help:"Close a volume to uploads."`
 	Compact        compactCommand        `cmd:"" help:"Reclaim the space of deleted files now."`
-	Pause          pauseCommand          `cmd:"" help:"Pause compaction or repair."`
-	Resume         resumeCommand         `cmd:"" help:"Resume compaction or repair."`
+	Pause          pauseCommand          `cmd:"" help:"Pause compaction, repair or encoding."`
+	Resume         resumeCommand         `cmd:"" help:"Resume compaction, repair or encoding."`
 	Finalize       finalizeCommand       `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
 	Imports        importsCommand        `cmd:"" help:"List the SeaweedFS volumes whose import has begun."`
 	Reserve        reserveCommand        `cmd:"" help:"Reserve volume ids for an import from SeaweedFS."`
@@ -117,18 +117,21 @@ func (c *volumesCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	return s.printResult(&protocol.ListVolumeDetailsResponse{Volumes: volumes}, func() error {
-		t := newTable("VOLUME", "STATE", "FILES", "DELETED", "SIZE", "GARBAGE", "REPLICAS")
+		t := newTable("VOLUME", "STATE", "FILES", "DELETED", "SIZE", "GARBAGE", "CODE", "SURVIVES", "REPLICAS")
 		for _, volume := range volumes {
-			var size, garbage uint64
+			size, garbage := volume.Stripe.GetShardBytes()*uint64(volume.Stripe.GetDataCount()), volume.Stripe.GetGarbageBytes()
 			var replicas []string
 			for _, replica := range volume.Replicas {
 				size, garbage = max(size, replica.SizeBytes), max(garbage, replica.GarbageBytes)
 				replicas = append(replicas, replica.Address+describeReplica(replica))
 			}
 			t.addRow(volume.Id, strings.ToLower(strings.TrimPrefix(volume.State.String(), "VOLUME_STATE_")), volume.LiveFileCount,
-				volume.DeletedFileCount, humanize.IBytes(size), humanize.IBytes(garbage), strings.Join(replicas, " "))
+				volume.DeletedFileCount, humanize.IBytes(size), humanize.IBytes(garbage), describeStripe(volume), max(volume.TolerableFailureCount, 0), strings.Join(replicas, " "))
 		}
-		return t.Flush()
+		if err := t.Flush(); err != nil || c.Volume == 0 || len(volumes) == 0 {
+			return err
+		}
+		return printShards(volumes[0])
 	})
 }
 
@@ -146,6 +149,8 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 		return "(not verified)"
 	case replica.Compacting:
 		return "(compacting)"
+	case replica.IsIndex:
+		return "(index)"
 	default:
 		return ""
 	}
@@ -179,7 +184,7 @@ func (c *sealCommand) Run(ctx context.Context, s *adminSession) error {
 }
 
 type pauseCommand struct {
-	Activity string `arg:"" enum:"compaction,repair" help:"compaction, or repair, which includes drains and rebalancing."`
+	Activity string `arg:"" enum:"compaction,repair,encoding" help:"compaction, encoding, or repair, which includes drains and rebalancing."`
 }
 
 func (c *pauseCommand) Run(ctx context.Context, s *adminSession) error {
@@ -196,10 +201,7 @@ func (c *resumeCommand) Run(ctx context.Context, s *adminSession) error {
 }
 
 func (s *adminSession) setPaused(ctx context.Context, activity string, isPaused bool, confirmation string) error {
-	request := &protocol.PauseRequest{Compaction: &isPaused}
-	if activity == "repair" {
-		request = &protocol.PauseRequest{Repair: &isPaused}
-	}
+	request := map[string]*protocol.PauseRequest{"compaction": {Compaction: &isPaused}, "repair": {Repair: &isPaused}, "encoding": {Encoding: &isPaused}}[activity]
 	if _, err := callProcedure(ctx, s.session, protocol.Pause, request); err != nil {
 		return err
 	}
