@@ -19,6 +19,7 @@ type AdminCommand struct {
 	Volumes        volumesCommand        `cmd:"" help:"List volumes and their replicas."`
 	Disks          disksCommand          `cmd:"" help:"List the disks of the volume servers."`
 	Collection     collectionCommand     `cmd:"" help:"Create, change and list collections."`
+	Token          tokenCommand          `cmd:"" help:"Create, list and revoke named tokens."`
 	Move           moveCommand           `cmd:"" help:"Move one replica to another server."`
 	Drain          drainCommand          `cmd:"" help:"Move all replicas off a server or a disk."`
 	OkToStop       okToStopCommand       `cmd:"" help:"Exit with 0 only if uploads, reads and deletes continue without these servers."`
