@@ -7,11 +7,14 @@ Each failure below was traced to its cause on the commit that showed it, and rep
 |---|---|---|
 | Deleted bytes stayed in a replica that reported no garbage | A full disk has no log record for a tombstone. A crash between the index block and the header left the old totals at the end of the log, where a start trusts them. They counted a 177 KB file in a log of 49 KB | Every listing recounts the totals, since it visits each entry anyway. A recount only at the start would read each index twice |
 | An id that was never saved kept its 503 | Two shadowed voters had no store. They claimed uncommitted copies, and after their removal had no store to report on | A voter without a store denies all keys at the seal, and the move waits for that report |
-| A rebuild with every disk left a volume incomplete, in 0.6% of the seeds; the simulated operator was allowed to waive it | The rebuild subtracted disks from replica ids, so a disk that two replicas had used counted as one absent | Each catalog records which initial voter was created on its disk. The simulated operator has lost that permission |
+| A rebuild with every disk left a volume incomplete, in 0.6% of the seeds; the simulated operator was allowed to waive it | The rebuild subtracted disks from replica ids, so a disk that two replicas had used counted as one absent | Each catalog records the disks of the initial voters. The simulated operator has lost that permission |
 | A lookup at a node that resumed from a pause named the previous server of a moved disk | Lookups waited for changes of the replica set, but not for registrations | They wait for the conflict keys of the volume's disks, which reads already used |
+| A deleted file was served after two rebuilds | The first lacked every disk with an import's reservation, and its new volumes took reserved ids. After the second, a server without a replica recorded their deletes as those of imported files | The rebuild removes the ids of volumes from the reserved ones. Shrinking the one range was simpler, but would have cut off most SeaweedFS ids; refusing the rebuild would have given up saved files |
+| A volume server crashed at its start | A request started a barrier while the disks were being initialized, before `Run` had given the session its inventory | The constructor sets it |
 | The index's audit found orphans two rounds after its restore | The check was wrong. A rebuild saves uncommitted copies, including those whose claims the restore had lost | Orphans are allowed in a disaster after a restore, and nowhere else |
 
 ## Wrong guesses
 
 - The wrong totals looked like an effect of `overwriteIndexEntry`, but a test of that path passed without the fix. Only an interrupted checkpoint reproduced them.
 - The report of the empty voter alone changed nothing: the scheduler removed a shadowed source at the seal, since it waited only for available replicas.
+- The first record of the initial voters had each disk note its own replica. Within 500 seeds, a voter that had been down since the volume's creation had no record, and counted as absent although its disk was there.

@@ -710,8 +710,8 @@ type Evidence struct {
 	RecoveryCount uint32 `protobuf:"varint,9,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// The live files at some time after the seal. It is absent unless the disk has seen a complete list.
 	SavedKeys *KeySet `protobuf:"bytes,11,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
-	// The initial voter that was created on the disk, or 0 if there was none or release 0.3.0 created it.
-	InitialVoter uint32 `protobuf:"varint,12,opt,name=initial_voter,json=initialVoter,proto3" json:"initial_voter,omitempty"`
+	// By replica id, the disks of the initial voters that the disk has seen, including removed ones.
+	InitialDisks map[uint32]uint64 `protobuf:"bytes,12,rep,name=initial_disks,json=initialDisks,proto3" json:"initial_disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -807,11 +807,11 @@ func (x *Evidence) GetSavedKeys() *KeySet {
 	return nil
 }
 
-func (x *Evidence) GetInitialVoter() uint32 {
+func (x *Evidence) GetInitialDisks() map[uint32]uint64 {
 	if x != nil {
-		return x.InitialVoter
+		return x.InitialDisks
 	}
-	return 0
+	return nil
 }
 
 func (x *Evidence) GetCommitted() []uint64 {
@@ -1836,7 +1836,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\x86\x04\n" +
+	"nextVolume\"\xf4\x04\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
@@ -1847,11 +1847,14 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12%\n" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x126\n" +
 	"\n" +
-	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12#\n" +
-	"\rinitial_voter\x18\f \x01(\rR\finitialVoter\x12\x1c\n" +
+	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12P\n" +
+	"\rinitial_disks\x18\f \x03(\v2+.smalti.protocol.Evidence.InitialDisksEntryR\finitialDisks\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"J\n" +
+	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\x1a?\n" +
+	"\x11InitialDisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +
 	"\x06KeySet\x12\x16\n" +
 	"\x06bitmap\x18\x01 \x03(\x06R\x06bitmap\x12(\n" +
 	"\x10may_lack_commits\x18\x02 \x01(\bR\x0emayLackCommits\"\x8a\x02\n" +
@@ -1952,7 +1955,7 @@ func file_internal_cluster_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
@@ -1976,43 +1979,45 @@ var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(*InstallRecoveryRequest)(nil),    // 19: smalti.protocol.InstallRecoveryRequest
 	(*ReadRecoveryPageRequest)(nil),   // 20: smalti.protocol.ReadRecoveryPageRequest
 	(*RecoveryPage)(nil),              // 21: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 22: smalti.history.Position
-	(*ImportSettings)(nil),            // 23: smalti.protocol.ImportSettings
-	(*Location)(nil),                  // 24: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 25: smalti.protocol.DiskStatus
-	(*DiskOffer)(nil),                 // 26: smalti.protocol.DiskOffer
-	(*ImportState)(nil),               // 27: smalti.protocol.ImportState
-	(*Collection)(nil),                // 28: smalti.protocol.Collection
-	(*Volume)(nil),                    // 29: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 30: smalti.protocol.PinnedDigest
+	nil,                               // 22: smalti.protocol.Evidence.InitialDisksEntry
+	(*history.Position)(nil),          // 23: smalti.history.Position
+	(*ImportSettings)(nil),            // 24: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 25: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 26: smalti.protocol.DiskStatus
+	(*DiskOffer)(nil),                 // 27: smalti.protocol.DiskOffer
+	(*ImportState)(nil),               // 28: smalti.protocol.ImportState
+	(*Collection)(nil),                // 29: smalti.protocol.Collection
+	(*Volume)(nil),                    // 30: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 31: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
-	22, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	23, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
 	2,  // 1: smalti.protocol.RecoverySource.server_list:type_name -> smalti.protocol.ServerList
-	23, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
-	24, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	25, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	26, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
+	24, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	25, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	26, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	27, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
 	3,  // 6: smalti.protocol.RecoverySource.unlisted_servers:type_name -> smalti.protocol.ListedServer
-	27, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
+	28, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
 	6,  // 8: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	28, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
-	22, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	29, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
+	23, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
 	3,  // 11: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	22, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	23, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
 	9,  // 13: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	29, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	30, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
 	11, // 15: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
 	10, // 16: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
-	12, // 17: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	30, // 18: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 19: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	22, // 20: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 17: smalti.protocol.Evidence.initial_disks:type_name -> smalti.protocol.Evidence.InitialDisksEntry
+	12, // 18: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	31, // 19: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 20: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	23, // 21: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -2030,7 +2035,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_recovery_proto_rawDesc), len(file_internal_cluster_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -181,6 +181,7 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	if void := bitmap.New(volume.DisputedKeys); len(void) > 0 {
 		entry.Deleted = bitmap.Bitmap(entry.Deleted).Subtract(void.Subtract(bitmap.New(entry.Volume.GetDisputedKeys())))
 	}
+	entry.recordInitialDisks(volume)
 	entry.Volume = volume
 	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
 }
@@ -286,6 +287,6 @@ func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
 		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests), ComparedReplica: e.ComparedReplica,
-		SavedKeys: e.SavedKeys, InitialVoter: e.InitialVoter,
+		SavedKeys: e.SavedKeys, InitialDisks: maps.Clone(e.InitialDisks),
 	}
 }

@@ -47,8 +47,8 @@ type Entry struct {
 	ComparedReplica uint32 `protobuf:"varint,9,opt,name=compared_replica,json=comparedReplica,proto3" json:"compared_replica,omitempty"`
 	// The files of the sealed volume, so that a rebuild notices one that damage has erased. From cluster version 4 on.
 	SavedKeys *protocol.KeySet `protobuf:"bytes,10,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
-	// The id of the initial voter that was created on this disk, or 0. It outlasts that replica, and later ones on the disk.
-	InitialVoter  uint32 `protobuf:"varint,11,opt,name=initial_voter,json=initialVoter,proto3" json:"initial_voter,omitempty"`
+	// By replica id, the disks of the initial voters that any value of volume has listed.
+	InitialDisks  map[uint32]uint64 `protobuf:"bytes,11,rep,name=initial_disks,json=initialDisks,proto3" json:"initial_disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,11 +153,11 @@ func (x *Entry) GetSavedKeys() *protocol.KeySet {
 	return nil
 }
 
-func (x *Entry) GetInitialVoter() uint32 {
+func (x *Entry) GetInitialDisks() map[uint32]uint64 {
 	if x != nil {
-		return x.InitialVoter
+		return x.InitialDisks
 	}
-	return 0
+	return nil
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -333,7 +333,7 @@ var File_internal_disk_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xd0\x04\n" +
+	"#internal/disk/catalog/catalog.proto\x12\x0esmalti.catalog\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xba\x05\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -347,11 +347,14 @@ const file_internal_disk_catalog_catalog_proto_rawDesc = "" +
 	"\x10compared_replica\x18\t \x01(\rR\x0fcomparedReplica\x126\n" +
 	"\n" +
 	"saved_keys\x18\n" +
-	" \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12#\n" +
-	"\rinitial_voter\x18\v \x01(\rR\finitialVoter\x1a@\n" +
+	" \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12L\n" +
+	"\rinitial_disks\x18\v \x03(\v2'.smalti.catalog.Entry.InitialDisksEntryR\finitialDisks\x1a@\n" +
 	"\x12PinnedDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a?\n" +
+	"\x11InitialDisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x81\x04\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
@@ -383,36 +386,38 @@ func file_internal_disk_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_disk_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_disk_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_disk_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_disk_catalog_catalog_proto_goTypes = []any{
 	(*Entry)(nil),                   // 0: smalti.catalog.Entry
 	(*Update)(nil),                  // 1: smalti.catalog.Update
 	(*MarkList)(nil),                // 2: smalti.catalog.MarkList
 	nil,                             // 3: smalti.catalog.Entry.PinnedDigestsEntry
-	nil,                             // 4: smalti.catalog.Update.PinnedDigestsEntry
-	(*protocol.Volume)(nil),         // 5: smalti.protocol.Volume
-	(*protocol.ImportState)(nil),    // 6: smalti.protocol.ImportState
-	(*protocol.KeySet)(nil),         // 7: smalti.protocol.KeySet
-	(*history.Position)(nil),        // 8: smalti.history.Position
-	(*protocol.ImportSettings)(nil), // 9: smalti.protocol.ImportSettings
-	(*protocol.Collection)(nil),     // 10: smalti.protocol.Collection
+	nil,                             // 4: smalti.catalog.Entry.InitialDisksEntry
+	nil,                             // 5: smalti.catalog.Update.PinnedDigestsEntry
+	(*protocol.Volume)(nil),         // 6: smalti.protocol.Volume
+	(*protocol.ImportState)(nil),    // 7: smalti.protocol.ImportState
+	(*protocol.KeySet)(nil),         // 8: smalti.protocol.KeySet
+	(*history.Position)(nil),        // 9: smalti.history.Position
+	(*protocol.ImportSettings)(nil), // 10: smalti.protocol.ImportSettings
+	(*protocol.Collection)(nil),     // 11: smalti.protocol.Collection
 }
 var file_internal_disk_catalog_catalog_proto_depIdxs = []int32{
-	5,  // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
-	6,  // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
+	6,  // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
+	7,  // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
 	3,  // 2: smalti.catalog.Entry.pinned_digests:type_name -> smalti.catalog.Entry.PinnedDigestsEntry
-	7,  // 3: smalti.catalog.Entry.saved_keys:type_name -> smalti.protocol.KeySet
-	8,  // 4: smalti.catalog.Update.position:type_name -> smalti.history.Position
-	0,  // 5: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
-	2,  // 6: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
-	9,  // 7: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
-	4,  // 8: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
-	10, // 9: smalti.catalog.Update.collections:type_name -> smalti.protocol.Collection
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 3: smalti.catalog.Entry.saved_keys:type_name -> smalti.protocol.KeySet
+	4,  // 4: smalti.catalog.Entry.initial_disks:type_name -> smalti.catalog.Entry.InitialDisksEntry
+	9,  // 5: smalti.catalog.Update.position:type_name -> smalti.history.Position
+	0,  // 6: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
+	2,  // 7: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
+	10, // 8: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
+	5,  // 9: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
+	11, // 10: smalti.catalog.Update.collections:type_name -> smalti.protocol.Collection
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_disk_catalog_catalog_proto_init() }
@@ -426,7 +431,7 @@ func file_internal_disk_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_disk_catalog_catalog_proto_rawDesc), len(file_internal_disk_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

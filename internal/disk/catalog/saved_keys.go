@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -22,11 +24,14 @@ func (c *Catalog) SetSavedKeys(volume uint32, committed, deleted bitmap.Bitmap, 
 	}
 }
 
-// RecordReplica sets Entry.InitialVoter of a volume that the catalog has, if replica is one.
-func (c *Catalog) RecordReplica(volume, replica uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if entry := c.entries[volume]; entry != nil && replicaset.IsInitial(replica) && entry.InitialVoter == 0 {
-		entry.InitialVoter, c.unsynced[volume] = replica, true
+// recordInitialDisks precedes the replacement of e.Volume by next. Release 0.3.0 recorded no disks, so e.Volume counts too.
+func (e *Entry) recordInitialDisks(next *protocol.Volume) {
+	for _, member := range slices.Concat(e.Volume.GetReplicas(), next.Replicas) {
+		if replicaset.IsInitial(member.Id) {
+			if e.InitialDisks == nil {
+				e.InitialDisks = map[uint32]uint64{}
+			}
+			e.InitialDisks[member.Id] = member.Disk
+		}
 	}
 }

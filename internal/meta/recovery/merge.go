@@ -57,7 +57,7 @@ type MergedVolume struct {
 	absentCount int
 	// formerDisks are the present disks that have the volume in their catalog, and no member.
 	formerDisks map[uint64]bool
-	// initialVoters has bit i set if the catalog of a present disk records the creation of the initial voter with id i.
+	// initialVoters has bit i set if a catalog names the disk of the initial voter with id i, and that disk is present.
 	initialVoters uint32
 	sizeBytes     uint64
 	// stored includes the keys of retired replicas.
@@ -111,6 +111,11 @@ func newMergedVolume(all []*protocol.Evidence, isPresent func(disk uint64) bool,
 	for _, evidence := range all {
 		if bytes.Equal(evidence.Volume.GetSecret(), secret) || evidence.Volume == nil && (isOnlySecret || slices.ContainsFunc(evidence.Replicas, isMember)) {
 			v.addEvidence(evidence)
+			for id, disk := range evidence.InitialDisks {
+				if isPresent(disk) {
+					v.initialVoters |= 1 << id
+				}
+			}
 		}
 	}
 	sortReplicas(v.retired)
@@ -130,7 +135,6 @@ func (v *MergedVolume) addEvidence(evidence *protocol.Evidence) {
 	v.hasVoidTombstone = v.hasVoidTombstone || void.Count() > 0
 	v.deleted.AddAll(bitmap.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
-	v.initialVoters |= 1 << evidence.InitialVoter
 	isOnDisk := func(holder *member) bool { return holder.Disk == evidence.Disk }
 	if evidence.Disk != 0 && evidence.Volume != nil && !slices.ContainsFunc(v.members, isOnDisk) {
 		v.formerDisks[evidence.Disk] = true

@@ -287,8 +287,8 @@ func TestMergeFindsTheInitialVotersOnDisksThatMovesHaveUsedAgain(t *testing.T) {
 		evidence := Evidence{IsPresent: func(uint64) bool { return true }, HasEveryServer: true, HasDiverged: func(_, _ *protocol.Evidence) bool { return false }}
 		for disk := uint64(1); disk <= 4; disk++ {
 			report := &protocol.Evidence{VolumeId: volume.Id, Disk: disk, Volume: volume}
-			if isRecorded && disk < 4 {
-				report.InitialVoter = uint32(disk)
+			if isRecorded && disk == 1 {
+				report.InitialDisks = map[uint32]uint64{1: 1, 2: 2, 3: 3}
 			}
 			for _, member := range volume.Replicas {
 				if member.Disk == disk {

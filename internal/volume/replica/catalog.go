@@ -63,7 +63,6 @@ func (m *Manager) SyncCatalog(d *Disk) error {
 }
 
 func (m *Manager) createReplica(d *Disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
-	d.catalog.RecordReplica(id.Volume, id.Replica)
 	if err := m.SyncCatalog(d); err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
 	evidence.Disk, evidence.RecoveryCount, evidence.SavedKeys = volume.disk.ID(), volume.entry.GetRecoveryCount(), volume.entry.GetSavedKeys()
-	evidence.InitialVoter = volume.entry.GetInitialVoter()
+	evidence.InitialDisks = volume.entry.GetInitialDisks()
 	if evidence.Volume.GetEpoch() == 0 {
 		evidence.Volume = nil // Damage has left only tombstones.
 	}
