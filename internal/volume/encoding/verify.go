@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -93,7 +95,9 @@ func (t *task) verifyShards(ctx context.Context, descriptor *stripeclient.Descri
 	if err != nil {
 		return err
 	}
-	shards := t.service.config.Stripes.NewStripe(descriptor, t.volume.PendingStripe).NewShards(stripeclient.ForVerification)
+	shards := throttledShards{
+		t.service.config.Stripes.NewStripe(descriptor, t.volume.PendingStripe).NewShards(stripeclient.ForVerification), t.throttle, semaphore.NewWeighted(1),
+	}
 	err = descriptor.Verify(ctx, shards, stripe.Expectation{LiveKeys: live, Scheme: t.DigestScheme(), CheckFile: func(header image.Header, sum digest.Sum) error {
 		// The replica frees its copy of a deleted file. Verify has checked that one against the digest in its header.
 		if err := t.compareFile(ctx, header, sum); err != nil && (errors.Is(err, errOtherContent) || !t.IsDeleted(header.Key)) {
@@ -105,6 +109,25 @@ func (t *task) verifyShards(ctx context.Context, descriptor *stripeclient.Descri
 		return errRestarted
 	}
 	return err
+}
+
+// throttledShards charges all reads of a verification to the verifier's repair rate, besides that of each
+// shard's disk. The reads pass that one at a time, so the disks of a group are not all busy at once.
+type throttledShards struct {
+	stripe.Shards
+	throttle storage.Throttle
+	turn     *semaphore.Weighted
+}
+
+func (s throttledShards) ReadBlocks(ctx context.Context, id shard.ID, firstIndex int64, blocks []byte) error {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	err := s.throttle(ctx, len(blocks))
+	if s.turn.Release(1); err != nil {
+		return err
+	}
+	return s.Shards.ReadBlocks(ctx, id, firstIndex, blocks)
 }
 
 // compareFile compares a file of the stripe, whose content has sum, with the replica's own copy.

@@ -19,6 +19,9 @@ const (
 	MaxCallBlockCount = 32
 	// MaxReadaheadBlockCount covers a photo of 8 MiB.
 	MaxReadaheadBlockCount = 520
+	// passBlockCount bounds a device read of a verification or a rebuild. Those keep many disks busy at the same
+	// instant, so an upload cannot avoid them by waiting for only two replicas (journal/stripe-serving.md).
+	passBlockCount = 2 * MaxCallBlockCount
 	// slowShardLifetime is how long a reader decodes a shard that has not answered in time.
 	slowShardLifetime = 10 * time.Second
 )
@@ -87,12 +90,16 @@ func (s *Shards) ReadBlocks(ctx context.Context, id shard.ID, firstIndex int64, 
 }
 
 func readParts(ctx context.Context, client *rpc.Client, request *protocol.ReadShardRequest, blocks []byte, timeout time.Duration) error {
-	recycler := new(rpc.Recycler)
+	recycler, firstIndex, blockCount := new(rpc.Recycler), request.FirstBlock, uint64(len(blocks)/shard.BlockSize)
+	isPass := request.IsBackground && uint64(request.ReadaheadBlockCount) == blockCount
 	for part := range slices.Chunk(blocks, MaxCallBlockCount*shard.BlockSize) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		request.BlockCount = uint32(len(part) / shard.BlockSize)
+		if offset := request.FirstBlock - firstIndex; isPass && offset%passBlockCount == 0 {
+			request.ReadaheadBlockCount = uint32(min(passBlockCount, blockCount-offset))
+		}
 		callCtx, cancel := context.WithTimeout(ctx, timeout)
 		response, err := protocol.ReadShard.WithRecycler(recycler).Call(callCtx, client, request)
 		cancel()
