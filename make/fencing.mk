@@ -7,3 +7,7 @@ simulate-disks: ## Run DISK_SEEDS seeds, from SEED on, of moved, cloned and rest
 .PHONY: simulate-disk-mutations
 simulate-disk-mutations: ## Build each deliberate bug of the fencing, and report the seed and the test that catch it
 	go test ./test/fencing -run TestMutations -v -timeout 0 -repeatable -seeds 2000
+
+.PHONY: measure-stripes
+measure-stripes: ## Measure reads of a stripe, and uploads beside its conversion and repair, on modeled hard disks (needs 12 GB of memory)
+	go test ./test/fencing -run 'TestPhotoInAStripe|TestUploadsBesideAConversion' -v -timeout 0 -stripe-benchmark
