@@ -99,6 +99,10 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		HasUnwaivedReplica: len(change.WaivedReplicas) > 0 || hasUnclearedVoters, HasAwaitedReplica: len(awaited) > 0,
 	}) {
 	case readstate.Drop:
+		if status.Stripe != nil {
+			waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "it is erasure-coded, and its shards may still have its files"
+			return waiver, nil
+		}
 		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL
 		if status.State == metadata.Sealed {
 			change.Action = metadata.VolumeChange_DROP

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
@@ -81,9 +82,12 @@ func (u usage) addVolume(status metadata.VolumeStatus) usage {
 	byteCount, minDistance := uint64(0), uint32(math.MaxUint32)
 	for index := range status.Statuses {
 		report := &status.Statuses[index]
-		if distance := max(report.FileCount, status.LiveCount) - min(report.FileCount, status.LiveCount); report.FileCount > 0 && distance < minDistance {
+		if distance := max(report.FileCount, status.LiveCount) - min(report.FileCount, status.LiveCount); report.FileCount > 0 && distance < minDistance && !status.Replicas[index].IsIndex {
 			byteCount, minDistance = report.SizeBytes-min(report.SizeBytes, report.GarbageBytes), distance
 		}
+	}
+	if status.Stripe != nil && minDistance == math.MaxUint32 {
+		byteCount = scheduler.GetStripeLiveBytes(status)
 	}
 	u.fileCount, u.byteCount = u.fileCount+uint64(status.LiveCount), u.byteCount+byteCount
 	return u

@@ -131,8 +131,11 @@ type ReplicaStatus struct {
 	Complete bool
 }
 
-// SizeBytes returns the size of the largest replica.
+// SizeBytes returns the size of the largest replica, or of the image of the active stripe if that is larger.
 func (v *VolumeStatus) SizeBytes() (size uint64) {
+	if v.Stripe != nil {
+		size = v.Stripe.GetImageBytes()
+	}
 	for index := range v.Statuses {
 		size = max(size, v.Statuses[index].SizeBytes)
 	}

@@ -154,10 +154,15 @@ func GetStripeGarbageBytes(status metadata.VolumeStatus) (garbageBytes uint64) {
 	return garbageBytes
 }
 
+// GetStripeLiveBytes returns the image of the active stripe without its garbage. It includes the padding, of under 16 KiB for each data shard.
+func GetStripeLiveBytes(status metadata.VolumeStatus) uint64 {
+	return subtractOrZero(status.Stripe.GetImageBytes(), GetStripeGarbageBytes(status))
+}
+
 // getLiveBytes estimates the size of a new image.
 func (v *volumePlanner) getLiveBytes() (sizeBytes uint64) {
 	if v.Stripe != nil {
-		return subtractOrZero(v.Stripe.GetImageBytes(), GetStripeGarbageBytes(v.VolumeStatus))
+		return GetStripeLiveBytes(v.VolumeStatus)
 	}
 	for index := range v.Statuses {
 		sizeBytes = max(sizeBytes, subtractOrZero(v.Statuses[index].SizeBytes, v.Statuses[index].GarbageBytes))

@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/node"
+)
+
+const testShardBytes = 1 << 20
+
+// encodedCluster has volume 1 in RS(4,2), with its index replicas on the servers 4 to 6 and its shards on 7 to 12. Volume 2 is writable.
+type encodedCluster struct {
+	*metadatatest.Cluster
+	controller  *Controller
+	unreachable map[uint32]bool
+}
+
+func newEncodedCluster(t *testing.T) *encodedCluster {
+	c := &encodedCluster{Cluster: metadatatest.New(t), unreachable: map[uint32]bool{}}
+	c.AddServers(13, 1<<30)
+	c.RaiseVersion()
+	keys := c.Save(c.CreateVolume(1, 1, 2, 3), 2)
+	c.CreateVolume(1, 1, 2, 3)
+	c.Seal(1)
+	require.NoError(t, c.TryBeginStripe(1, 0, testShardBytes, 7, 8, 9, 10, 11, 12))
+	require.NoError(t, c.TryActivate(1, c.Volume(1).PendingStripe, 1))
+	for source := uint32(1); source <= 3; source++ {
+		require.NoError(t, c.TryChange(1, &metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source, Target: c.Place(source + 3), IsIndex: true}))
+		c.Hold(1, source+3, keys...)
+		c.Report(&protocol.ReplicaStatus{Volume: 1, Replica: source + 3, FileCount: 2, SizeBytes: 100, StripeNumber: 1, StripeGarbageBytes: testShardBytes})
+		c.Change(1, metadata.VolumeChange_REMOVE_REPLICA, source)
+	}
+	for server := uint32(7); server <= 12; server++ {
+		c.ReportShards(server)
+	}
+	var err error
+	c.controller, err = New(Config{}, c.State, c.Cluster, func(server uint32) bool { return !c.unreachable[server] }, node.Environment{
+		Version: new(version.Active), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), RPC: rpc.NewServer("test", nil),
+	})
+	require.NoError(t, err)
+	return c
+}
+
+func TestStatusCountsShardsInsteadOfIndexReplicas(t *testing.T) {
+	c := newEncodedCluster(t)
+	status := c.controller.GetClusterStatus()
+	require.Zero(t, status.DegradedVolumeCount)
+	require.Equal(t, []uint64{0, 0, 1}, status.Encoding.VolumeCountsByTolerance)
+	require.EqualValues(t, 6*testShardBytes+300, status.StoredBytes)
+
+	c.unreachable[7] = true
+	require.EqualValues(t, 1, c.controller.GetClusterStatus().Redundancy.TwoCopyVolumeCount)
+	c.ReportShards(8, &protocol.IncompleteMember{Group: 1, Disk: 8, MissingCount: 1, Volumes: []uint32{1}})
+	require.EqualValues(t, 1, c.controller.GetClusterStatus().Redundancy.OneCopyVolumeCount)
+	c.unreachable[9] = true
+	status = c.controller.GetClusterStatus()
+	require.EqualValues(t, 1, status.Redundancy.NoCopyVolumeCount)
+	require.EqualValues(t, 3, status.Encoding.UnavailableShardCount)
+}
+
+func TestStopIsRefusedUnlessASpareShardRemains(t *testing.T) {
+	c := newEncodedCluster(t)
+	require.NoError(t, c.controller.checkAbsence([]uint32{7}))
+	require.ErrorContains(t, c.controller.checkAbsence([]uint32{7, 8}), "no spare shard")
+	c.unreachable[12] = true
+	require.ErrorContains(t, c.controller.checkAbsence([]uint32{7}), "no spare shard")
+	require.NoError(t, c.controller.checkAbsence([]uint32{13}))
+}
+
+func TestServerWithOnlyShardsIsDrainedBeforeItsRemoval(t *testing.T) {
+	c := newEncodedCluster(t)
+	c.unreachable[7] = true
+	_, err := c.controller.removeServer(t.Context(), &protocol.RemoveServerRequest{Server: "7"})
+	require.ErrorContains(t, err, "still has shards")
+	plan, err := c.controller.drainServer(t.Context(), &protocol.DrainServerRequest{Server: "7"})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, testShardBytes}, []uint64{uint64(plan.Moves[0].Group), plan.TotalBytes})
+	require.EqualValues(t, 1, c.controller.GetClusterStatus().Servers[6].Drain.RemainingCount)
+}
+
+func TestEncodedFilesCountForQuotasAndBackups(t *testing.T) {
+	status, _ := newEncodedCluster(t).GetVolumeStatus(1)
+	require.EqualValues(t, 3*testShardBytes, usage{}.addVolume(status).byteCount)
+	require.EqualValues(t, 4*testShardBytes, status.SizeBytes())
+}
+
+func TestCompactionRequestsOneMoreEncoding(t *testing.T) {
+	c := newEncodedCluster(t)
+	response, err := c.controller.compact(t.Context(), &protocol.CompactRequest{Volume: 1, MinGarbageRatio: 0.5})
+	require.NoError(t, err)
+	require.Empty(t, response.Targets)
+	response, err = c.controller.compact(t.Context(), &protocol.CompactRequest{Volume: 1})
+	require.NoError(t, err)
+	require.True(t, c.Volume(1).IsEncodingRequested)
+
+	require.NoError(t, c.TryBeginStripe(1, 1, testShardBytes, 7, 8, 9, 10, 11, 12))
+	require.NoError(t, c.TryActivate(1, c.Volume(1).PendingStripe, 1))
+	c.Report(&protocol.ReplicaStatus{Volume: 1, Replica: 4, StripeNumber: 2, StripeGarbageBytes: 1})
+	response, err = c.controller.compact(t.Context(), &protocol.CompactRequest{Targets: response.Targets})
+	require.NoError(t, err)
+	require.Empty(t, response.Targets, "later deletes must not prolong the pass")
+}
