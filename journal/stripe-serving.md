@@ -1,0 +1,62 @@
+# Serving an encoded volume
+
+**Problem.** A volume server's rules for reads, repair, erasure and rebuilds assume that a replica's files are in its store. An index replica has none there, and its
+conversion is the one feature that erases intact replicas. [The layout](stripe-layout.md) has the formats.
+
+## Where the stripe joins a replica
+
+| Option | Result |
+|---|---|
+| Under `storage.ReplicaStore`, so that `Open`, `Stat` and `ListKeys` fall through to the shards | Almost no caller changes, and that is its fault. Each would count three index replicas as three copies: the scrub would read the stripe three times, the repair would compare it with itself, and a verified index replica would define the volume's files in a rebuild. Not built |
+| **Beside the store, at six call sites:** open, copy for a peer, size, comparison, repair, and digests for a retired replica | Code that was not changed sees an empty store. That is safe wherever an absence is no evidence |
+
+The audit found two places where an absence was evidence. A disk with a full catalog stores a tombstone in the file's record, and "no record" counted as "a rebuild finds no copy".
+An index replica would thus have acknowledged a delete, or permitted a drop, with nothing synced. It now refuses both.
+
+Package `copystate` sees only the keys of the store. Otherwise a volume from before the commit marks would compare each encoded file with a local copy that does not exist, forever.
+
+The map of an imported volume was to stay outside the stripe, so that it remains local. It would then be lost with the three index replicas, which are otherwise recreated from any shard.
+It is in the stripe, and the read cache serves encoded files too.
+
+## One attempt for each stripe
+
+An encoder that restarts would build another image under the same id, since files were deleted meanwhile, and the blocks of both would be valid. So a shard is written once, and any failure
+aborts the stripe. That made a delete during the encoding fatal, because it frees the encoder's copy: a volume with one delete a minute would never have been encoded.
+The encoder now holds all its files open, as a download does, and reads the tombstones only after that.
+
+The verifier polls the shards. A call from the encoder would have to outlast a quarter of an hour, or be repeated.
+
+## Erasing a moved shard
+
+Each source asks the current members for their shards before it erases its own. If a member moves from A to B and back, each of the two can see the other's shard, and both erase.
+So a disk first marks its shard as absent, and then asks.
+
+## Reads
+
+A photo could be fetched in one call. A phone would then hold 8 MB at the index replica for a minute, and a decode ten times that. A download instead reads windows of 256 KiB,
+as from a local disk, and its first call has the shard's server request the whole photo from the device.
+
+The budget for hedges, one in 20 reads, was too small for a paused server: it has one data shard in ten, and each read without a token waited 2 s for the connection's timeout.
+A read without a token now pings that server, and decodes if it is silent. The budget is left for slow disks, which are the sign of an overload.
+
+`make measure-stripes` runs 18 production servers with RS(10,4) on a simulated clock. Each has a modeled hard disk: 5 ms for a seek, 180 MiB/s, requests in order. A message takes 0.1 to 1 ms. CPU time and bandwidth are not modeled.
+
+| Cold read of 2.25 MB, median of 10 | Seeks | ms | Relative |
+|---|---|---|---|
+| Full replica, with its index cached | 1 | 19.8 | 1 |
+| Stripe | 1 | 21.8 | 1.10 |
+| Stripe, its shard's server stopped | 10 | 24.7 | 1.24 |
+
+## Uploads beside background work
+
+The same cluster takes 100 uploads of 50 KB a second, in an open loop, while it converts a volume of 574 MB at the default rates. The p99 is 15.4 ms without that work.
+The guess was that the repair rate and the wait for an idle disk would suffice, as they do for the copy of a replica.
+
+| p99 in ms during | Encoding | Verification | Rebuild of 1 shard | Of 4 |
+|---|---|---|---|---|
+| Each disk at its repair rate, in reads of 4 MiB | 17.6 | 36.3 | 31.9 | 22.2 |
+| Reads of 1 MiB | 17.6 | 20.9 | 20.7 | 17.0 |
+| **Also the verifier's own repair rate, one shard at a time** | 17.6 | 15.1 | 19.1 | 17.4 |
+
+An upload waits for two of three replicas, which hides one busy disk. A pass over a stripe starts its reads on 10 or 14 disks at the same instant, so it hides none.
+The last step lengthens the verification from 3.6 s to 28 s, beside 21 s of encoding. It also ends a flow of 450 MB/s into one server. The shortest phases have only 300 to 500 uploads, from one seed.
