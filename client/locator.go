@@ -20,10 +20,11 @@ const (
 	minServerPollInterval = 250 * time.Millisecond
 	// pollDelayPerServer raises that minimum for a long list: every node has a client, and the list keeps changing while a cluster grows.
 	pollDelayPerServer = 5 * time.Millisecond
-	// A scan asks every server for its volumes. A read waits at most maxScanWait for it.
-	scanInterval = 10 * time.Second
-	scanTimeout  = 3 * time.Second
-	maxScanWait  = 500 * time.Millisecond
+	// A scan asks every server for its volumes, or after rescanInterval those that have not answered. A read waits at most maxScanWait for it.
+	rescanInterval = time.Second
+	scanInterval   = 10 * time.Second
+	scanTimeout    = 3 * time.Second
+	maxScanWait    = 500 * time.Millisecond
 )
 
 // locator finds the replicas of a volume while the metadata nodes do not answer, by asking the volume servers.
@@ -37,8 +38,8 @@ type locator struct {
 	// volumes has the sorted volume ids of each server that has answered.
 	volumes map[string][]uint32
 	// scanDone is closed when the scan that began at scanTime has ended. It is nil if the next read starts a scan.
-	scanDone chan struct{}
-	scanTime time.Time
+	scanDone               chan struct{}
+	scanTime, fullScanTime time.Time
 }
 
 // followServers keeps the list of volume servers current, since it cannot be fetched once all metadata nodes are down.
@@ -92,19 +93,23 @@ func (c *Client) locateForRead(ctx context.Context, volume uint32) ([]*rpc.Clien
 	found := make(chan []*rpc.Client, 1)
 	hedge := time.AfterFunc(lookupHedgeDelay, func() {
 		l.isLookupLate.Store(true)
+		defer cancelLookup()
+		// A lookup at paused nodes lasts until their connections time out, so a slow scan must not be the last attempt.
 		repeated := c.findAtServers(lookupCtx, volume)
-		if found <- repeated; repeated != nil {
-			cancelLookup()
+		for repeated == nil && async.Sleep(lookupCtx, minServerPollInterval) {
+			repeated = c.findAtServers(lookupCtx, volume)
 		}
+		found <- repeated
 	})
 	repeated, err := c.lookUpReplicas(lookupCtx, volume)
 	isHedged := !hedge.Stop()
 	if !rpc.CodeOf(err).IsNodeSpecific() {
 		return repeated, err
 	}
-	if isHedged {
+	if cancelLookup(); isHedged {
 		repeated = <-found
-	} else if ctx.Err() == nil {
+	}
+	if repeated == nil && ctx.Err() == nil {
 		l.isLookupLate.Store(true)
 		repeated = c.findAtServers(ctx, volume)
 	}
@@ -179,10 +184,20 @@ func (c *Client) startScan() <-chan struct{} {
 	l := &c.locator
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.scanDone == nil || time.Since(l.scanTime) > scanInterval {
-		l.scanDone, l.scanTime = make(chan struct{}), time.Now()
-		go c.scanServers(l.servers.GetAddresses(), l.scanDone)
+	addresses, now := l.servers.GetAddresses(), time.Now()
+	switch {
+	case l.scanDone == nil || now.Sub(l.fullScanTime) > scanInterval:
+		l.fullScanTime = now
+	case len(l.volumes) < len(addresses) && now.Sub(l.scanTime) > rescanInterval:
+		addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+			_, hasAnswered := l.volumes[address]
+			return hasAnswered
+		})
+	default:
+		return l.scanDone
 	}
+	l.scanDone, l.scanTime = make(chan struct{}), now
+	go c.scanServers(addresses, l.scanDone)
 	return l.scanDone
 }
 
