@@ -15,6 +15,8 @@ const (
 	popularReadsPerHourInZones = 512
 	// coolingRestartInterval limits the commands for a volume that stays popular.
 	coolingRestartInterval = time.Hour
+	// maxCoolingStartCount is for one round. After a finalize, new epochs of all volumes at once would overflow the change feed.
+	maxCoolingStartCount = 64
 	// maxRevisitDelay exceeds a pass of the controller's sweep, which finds the volumes that are due later.
 	maxRevisitDelay = 10 * time.Minute
 
@@ -50,7 +52,9 @@ func (v *volumePlanner) planEncoding() {
 	case v.Stripe != nil && v.needsFullReplicas():
 		v.addStripeChange(metadata.VolumeChange_RETIRE_STRIPE, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
 	case v.Stripe == nil && (v.CoolingStartUnix == 0 || v.isPopular(1) && v.getAge(v.CoolingStartUnix) > coolingRestartInterval):
-		v.addStripeChange(metadata.VolumeChange_START_COOLING, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
+		if v.stripes.coolingCount++; v.stripes.coolingCount <= maxCoolingStartCount { // The sweep finds the others.
+			v.addStripeChange(metadata.VolumeChange_START_COOLING, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
+		}
 	case !v.settings.EncodingPaused && v.isEncodable() && v.isEncodingDue() && v.hasElapsed(v.AttemptTimeUnix, v.getAttemptDelay()) && !v.beginStripe():
 		v.revisitAfter(v.getBackgroundDelay())
 	}

@@ -33,7 +33,7 @@ func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
 	members := v.chooseMembers(code, func(d *disk) bool { return d.groupCount < groupsPerDisk && hasRoom(d) && isIdle(d) })
 	hasBusyGroup := false
 	for index := 0; members == nil && index < len(groups); index++ {
-		if disks := v.listMemberDisks(groups[index].Members); groups[index].Code == code && allDisks(disks, hasRoom) {
+		if disks := groups[index].disks; groups[index].Code == code && allDisks(disks, hasRoom) {
 			if hasBusyGroup = true; allDisks(disks, isIdle) {
 				change.Group = groups[index].ID
 				return change, disks
@@ -59,24 +59,32 @@ func allDisks(disks []*disk, holds func(*disk) bool) bool {
 	return !slices.ContainsFunc(disks, func(d *disk) bool { return !holds(d) })
 }
 
+// openGroup is a group that may take a stripe.
+type openGroup struct {
+	metadata.GroupStatus
+	disks []*disk
+	// load is the sum of the utilizations of disks.
+	load float64
+}
+
 // listOpenGroups returns the groups that are correctly placed and in no move, those on the emptiest disks first. It sets disk.groupCount.
-func (p *Planner) listOpenGroups() []metadata.GroupStatus {
+func (p *Planner) listOpenGroups() []openGroup {
 	if p.stripes.openGroups != nil {
 		return p.stripes.openGroups
 	}
-	open, utilizations := []metadata.GroupStatus{}, make(map[uint32]float64, len(p.stripes.groups))
+	open := make([]openGroup, 0, len(p.stripes.groups))
 	for _, group := range p.stripes.groups {
-		disks := p.listMemberDisks(group.Members)
+		disks, load := p.listMemberDisks(group.Members), 0.0
 		for _, d := range disks {
 			d.groupCount++
-			utilizations[group.ID] += d.getSettledUtilization()
+			load += d.getSettledUtilization()
 		}
 		if !isMoving(group) && len(p.listMisplacedMembers(group.Code, disks)) == 0 {
-			open = append(open, group)
+			open = append(open, openGroup{group, disks, load})
 		}
 	}
-	slices.SortFunc(open, func(a, b metadata.GroupStatus) int {
-		return cmp.Or(cmp.Compare(utilizations[a.ID], utilizations[b.ID]), cmp.Compare(a.ShardBytes, b.ShardBytes))
+	slices.SortFunc(open, func(a, b openGroup) int {
+		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.ShardBytes, b.ShardBytes))
 	})
 	p.stripes.openGroups = open
 	return open
@@ -95,17 +103,20 @@ func (p *Planner) listMisplacedMembers(code codec.Code, disks []*disk) (indexes 
 	return indexes
 }
 
-// chooseMembers returns the emptiest eligible disks that are a correct placement of code, or nil.
+// chooseMembers returns the emptiest eligible disks that are a correct placement of code, or nil. Later calls of the round prefer other disks.
 func (p *Planner) chooseMembers(code codec.Code, isEligible func(*disk) bool) []*disk {
-	candidates := slices.DeleteFunc(slices.Clone(p.disks), func(d *disk) bool { return !d.isInService() || !isEligible(d) })
-	slices.SortStableFunc(candidates, func(a, b *disk) int { return cmp.Compare(a.getMoveLoad()+a.jitter, b.getMoveLoad()+b.jitter) })
+	if p.stripes.candidates == nil {
+		p.stripes.candidates = slices.DeleteFunc(slices.Clone(p.disks), func(d *disk) bool { return !d.isInService() })
+		slices.SortFunc(p.stripes.candidates, func(a, b *disk) int { return cmp.Compare(a.getMoveLoad()+a.jitter, b.getMoveLoad()+b.jitter) })
+	}
 	var members []*disk
 	var peers []replicaset.Domains
-	for _, d := range candidates {
-		if !p.stripes.Admits(code, d.domains, peers) {
+	for _, d := range p.stripes.candidates {
+		if !isEligible(d) || !p.stripes.Admits(code, d.domains, peers) {
 			continue
 		}
 		if members, peers = append(members, d), append(peers, d.domains); len(members) == code.ShardCount() {
+			p.stripes.candidates = append(slices.DeleteFunc(p.stripes.candidates, func(d *disk) bool { return slices.Contains(members, d) }), members...)
 			// Healthy reads go to the data shards, which would otherwise be on the emptiest disks.
 			slices.SortFunc(members, func(a, b *disk) int { return cmp.Compare(a.jitter, b.jitter) })
 			return members

@@ -17,13 +17,17 @@ type stripeView struct {
 	// workingHostCount includes the hosts that are expected to return. It is the cache of countWorkingHosts.
 	workingHostCount int
 	// openGroups is the cache of listOpenGroups.
-	openGroups []metadata.GroupStatus
+	openGroups []openGroup
+	// candidates has the disks in the order in which chooseMembers tries them.
+	candidates []*disk
 	// underfilledDisks is the cache of listUnderfilledDisks.
 	underfilledDisks []*disk
 	// pendingCount counts the pending stripes, and the two sets have the servers of their encoders and verifiers.
 	pendingCount        int
 	encoders, verifiers map[uint32]bool
 	serverCount         int
+	// coolingCount counts the volumes of this round that need a START_COOLING.
+	coolingCount int
 }
 
 // SetTime must precede the planning of encodings.
