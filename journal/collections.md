@@ -52,6 +52,6 @@ At a load of about 100, the first upload to one of 1,000 idle collections took 5
 | A replaced read key was synced at the two fastest volume servers, and a rebuild with `--absent` could lack both | Waiting for all servers: one hung disk among 7,200 would fail every change. Replacing the keys whenever two servers are absent: that is usual among 600 | Half of the servers sync it. A rebuild that lacks half replaces the keys |
 | A volume server with a slow clock accepted expired read tokens, and let caches keep files past their expiry | The time in each `Sync` response: public reads share that call, and would wait for a round of clock readings | A server that has such reads fetches the majority's time twice a second, and extrapolates it for at most 2 s with its monotonic clock |
 | A rebuild restarted the ttl of the keys whose grant had reached no catalog | A vote that waits for the catalog: it puts a sync, and the total order, into uploads. A bound from the last known grant: nothing limits how far a replica lags | The key pool uses a grant only after two replicas have synced it. Grants are prefetched, so only the first assign of a class waits |
-| After `set --ttl`, a busy gateway returned prefetched ids with the previous ttl for 200 ms. An upload that named the new ttl got 400, and any other file could expire early | No prefetching in collections: it adds a round trip to each upload | The command returns 1.2 s after the change |
+| After `set --ttl`, a busy gateway could return prefetched ids with the previous ttl for 200 ms. An upload that names the new ttl would get 400, and any other file could expire early. This was not reproduced: the sync of the settings usually takes as long | No prefetching in collections: it adds a round trip to each upload | The command returns 1.2 s after the change |
 
 The same kind of fault as the first let a restore of the name index undo `access-key delete` and `bucket set --private`. Both now wait for the archive, which takes up to 5 s.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/test/cluster"
@@ -69,12 +70,19 @@ func TestCollectionsSurviveRebuild(t *testing.T) {
 	require.NoError(t, err)
 	revokedKey, key := s.runCollectionCommand("key", "albums"), s.runCollectionCommand("key", "albums", "--replace")
 	startTime := time.Now()
-	expiring, lasting := s.uploadFile(s.metadata, "ttl=3s", "a"), s.uploadFile(s.metadata, "ttl=1m", "b")
+	expiring := s.uploadFile(s.metadata, "ttl=3s", "a")
+	// The first grant of a volume reaches the catalogs with its creation. These assigns use it up.
+	s.uploadFile(s.metadata, "ttl=1m", "b")
+	for range 20 {
+		s.getField(s.sendRequest("GET", s.metadata.URL("/dir/assign?ttl=1m&count=255"), ""), "fid")
+	}
+	lasting := s.uploadFile(s.metadata, "ttl=1m", "b")
 	endTime := time.Now()
 	cluster.Kill(slices.Concat(s.VolumeServers, s.MetadataNodes)...)
 	for _, node := range s.MetadataNodes {
 		node.WipeDisk()
 	}
+	time.Sleep(testTTL + expiryTolerance/5) // A ttl that restarts at the rebuild then ends later than any grant before it.
 	cluster.Launch(s.MetadataNodes...)
 	cluster.Launch(s.VolumeServers...)
 	cluster.WaitUntil(t, time.Minute, "the rebuild succeeds", func() bool {
@@ -93,7 +101,9 @@ func TestCollectionsSurviveRebuild(t *testing.T) {
 	s.requireOnAllPaths(s.uploadFile(s.gateway, "collection=albums", secretText), "", "", http.StatusUnauthorized)
 	s.requireExpiry(expiring, startTime, endTime)
 	// A file whose expiry the rebuild lacked would get a new ttl, or no cache lifetime until then.
+	readTime := time.Now()
 	maxAge, err := strconv.Atoi(regexp.MustCompile(`[0-9]+`).FindString(s.sendRequest("GET", s.gateway.URL("/"+lasting), "").header.Get("Cache-Control")))
 	require.NoError(t, err)
-	require.InDelta(t, (time.Minute - time.Since(endTime)).Seconds(), maxAge, expiryTolerance.Seconds())
+	require.LessOrEqual(t, readTime.Unix()+int64(maxAge), collection.Class{TTLSeconds: 60}.ComputeGrantExpiry(endTime))
+	require.Greater(t, time.Duration(maxAge+1)*time.Second, time.Until(startTime.Add(time.Minute)))
 }
