@@ -92,6 +92,9 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 // newPeerDialer connects the addresses of all fake volume servers to one that serves PersistAllTombstones and ConfirmReplica.
 func newPeerDialer(t *testing.T) rpc.Dialer {
 	procedures := rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+	protocol.PersistExpiry.Handle(procedures, func(context.Context, *protocol.PersistExpiryRequest) (*protocol.Empty, error) {
+		return new(protocol.Empty), nil
+	})
 	protocol.PersistAllTombstones.Handle(procedures, func(context.Context, *protocol.GetFileStatesRequest) (*protocol.Empty, error) {
 		return new(protocol.Empty), nil
 	})
