@@ -23,12 +23,6 @@ const (
 // ErrTokensChanged refuses a token whose request is older than another change. A delayed copy could otherwise restore a revoked token.
 var ErrTokensChanged = errors.New("another command has changed the named tokens")
 
-// ListNamedTokens returns the tokens in the order of their creation, and a revision that changes with them.
-func (s *Set) ListNamedTokens() (tokens []*protocol.NamedToken, revision uint64) {
-	settings := s.Find("")
-	return settings.NamedTokens, settings.Revision
-}
-
 // CheckTokenName applies the rules of a collection's name to that of a token.
 func CheckTokenName(name string) error {
 	if !namePattern.MatchString(name) {
