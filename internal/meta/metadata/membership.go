@@ -26,6 +26,9 @@ func (s *State) CheckDeleteCoordinator(volumeID uint32, coordinator *protocol.De
 	if volume == nil || !volume.permitsPeerReads() || s.ClusterVersion() < version.Cluster4 {
 		return nil
 	}
+	if coordinator == nil && volume.IsBeingRestored() {
+		return nil // A restore records the tombstones of files that it never uploads, so no replica can serve them.
+	}
 	if coordinator.GetReplica() == 0 {
 		return errNoCoordinator
 	}

@@ -126,8 +126,8 @@ func (s *State) ListEvidence(request *protocol.ListEvidenceRequest) *protocol.Li
 			id = settings.EndReserved - 1
 			continue
 		}
-		if ids := s.current.Load().findUnknownRange(id); ids.GetRestoreId() != 0 && ids.IsLost {
-			id = ids.Last // Millions of ids, none of which has a volume.
+		if c := s.current.Load(); c.findUnknownRange(id) != nil && c.volumes.get(id) == nil {
+			id = c.findLastEmptyID(id) // A restore leaves millions of them.
 			continue
 		}
 		if id >= request.EndVolume || size >= protocol.RecoveryPageBytes {
@@ -147,6 +147,16 @@ func (s *State) ListEvidence(request *protocol.ListEvidenceRequest) *protocol.Li
 		response.Evidence = append(response.Evidence, s.getEvidence(id))
 	}
 	return response
+}
+
+// findLastEmptyID returns the last id of the unknown range of firstID that precedes every entry from firstID on.
+func (c *contents) findLastEmptyID(firstID uint32) uint32 {
+	lastID := c.findUnknownRange(firstID).GetLast()
+	for id := range c.volumes.from(firstID) {
+		lastID = min(lastID, id-1)
+		break
+	}
+	return max(lastID, firstID)
 }
 
 func (s *State) getEvidence(id uint32) *protocol.Evidence {

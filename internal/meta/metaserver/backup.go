@@ -80,13 +80,21 @@ func (s *Server) serveListVolumeDigests(ctx context.Context, request *protocol.L
 	if err := s.catchUpFinalized(ctx); err != nil {
 		return nil, err
 	}
+	isConfirmed := map[uint32]bool{}
+	for _, volume := range s.state.ListVolumes(request.AfterVolume, digestsPerPage) {
+		isConfirmed[volume.ID] = s.confirmation.IsVolumeConfirmed(volume.ID)
+	}
+	// Only a later read round has the deletes that the replicas have repeated.
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
 	response := new(protocol.ListVolumeDigestsResponse)
 	for _, volume := range s.state.ListVolumes(request.AfterVolume, digestsPerPage) {
 		listed := &protocol.VolumeDigest{
 			Volume: volume.ID, ImportSource: volume.Import.GetSource(), MapVersion: volume.Import.GetMapVersion(),
 			Collection: volume.Class.Collection, IsBeingRestored: volume.IsBeingRestored(),
 		}
-		if s.confirmation.IsVolumeConfirmed(volume.ID) {
+		if isConfirmed[volume.ID] {
 			listed.Digest = s.state.ComputeVolumeDigest(volume)
 		}
 		response.Volumes = append(response.Volumes, listed)
@@ -95,11 +103,15 @@ func (s *Server) serveListVolumeDigests(ctx context.Context, request *protocol.L
 }
 
 func (s *Server) serveExportVolume(ctx context.Context, request *protocol.ExportVolumeRequest) (*protocol.VolumeExport, error) {
+	if err := s.catchUpFinalized(ctx); err != nil {
+		return nil, err
+	}
 	if !s.confirmation.IsVolumeConfirmed(request.Volume) {
 		if _, err := s.confirmation.ConfirmVolume(ctx, time.Now().Add(requestTimeout), request.Volume, nil); err != nil {
 			return nil, err
 		}
 	}
+	// Only a later read round has the deletes that the replicas have repeated.
 	if err := s.catchUpFinalized(ctx); err != nil {
 		return nil, err
 	}
