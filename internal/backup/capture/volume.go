@@ -19,7 +19,7 @@ import (
 )
 
 var errReplacedVolume = errors.New("the cluster has given its id to another volume, so its history has diverged; " +
-	`save the files of the backup's volume with "smalti restore" if you need them, and then name the volume in --repair`)
+	`save the files of the backup's volume with "smalti restore --deleted-since" if you need them, and then name the volume in --repair`)
 
 // volumeCopy changes the record of one volume.
 type volumeCopy struct {
@@ -80,7 +80,7 @@ func (v *volumeCopy) loadRecord(ctx context.Context) (err error) {
 	if v.previous != nil {
 		v.record, err = v.repository.ReadVolume(ctx, v.previous)
 		if err == nil && description != nil && !bytes.Equal(description.Secret, v.record.Description.Secret) {
-			err = errReplacedVolume
+			isRepaired, err = isRepaired || len(v.record.Segments) == 0, errReplacedVolume
 		}
 	}
 	switch isUnusable := errors.Is(err, repository.ErrDamaged) || errors.Is(err, errReplacedVolume); {

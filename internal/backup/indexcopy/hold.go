@@ -12,7 +12,7 @@ import (
 
 const (
 	// holdDuration outlasts an outage of the index. A killed backup delays the deletion of garbage by as much.
-	holdDuration        = 5 * time.Minute
+	holdDuration        = 2 * time.Minute
 	holdRenewalInterval = 10 * time.Second
 	abandonTimeout      = 2 * time.Second
 )

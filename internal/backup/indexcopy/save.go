@@ -87,7 +87,7 @@ func waitForArchive(ctx context.Context, storage archive.Storage, minimum archiv
 			return last.Point, err
 		}
 		if time.Now().After(deadline) || !async.Sleep(ctx, archivePollInterval) {
-			return archive.Point{}, cmp.Or(ctx.Err(), error(rpc.Errorf(rpc.Unavailable, `the name index has not archived %s within %v; see "smalti status"`, minimum, archiveTimeout)))
+			return archive.Point{}, cmp.Or(ctx.Err(), rpc.Errorf(rpc.Unavailable, `the name index has not archived %s within %v; see "smalti status"`, minimum, archiveTimeout))
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 const manifestDirectory = "manifests/"
 
-// ErrSuperseded means that another process has committed the generation.
+// ErrSuperseded means that another process has committed the generation, or one after the generation that is being read.
 var ErrSuperseded = errors.New("another backup to this target has completed meanwhile")
 
 func formatManifestName(generation uint64) string {
@@ -56,6 +56,7 @@ func (r *Repository) ReadLastManifest(ctx context.Context) (*Manifest, error) {
 	if err != nil || generation == 0 {
 		return nil, cmp.Or(err, ErrNoBackup)
 	}
+	r.readGeneration.Store(generation)
 	manifest := new(Manifest)
 	return manifest, r.readMessage(ctx, formatManifestName(generation), manifest)
 }

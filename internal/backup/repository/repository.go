@@ -20,6 +20,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/tink-crypto/tink-go/v2/streamingaead/subtle"
 
@@ -70,6 +71,8 @@ type Repository struct {
 	target target.Target
 	header header
 	cipher *subtle.AESGCMHKDF
+	// readGeneration is that of the last manifest that was read.
+	readGeneration atomic.Uint64
 }
 
 // Open fails with ErrNoBackup, ErrWrongKey or ErrDamaged unless objects has a repository for key.
@@ -154,10 +157,14 @@ func (r *Repository) ReadObject(ctx context.Context, object *ObjectRef) ([]byte,
 
 func (r *Repository) fetchObject(ctx context.Context, name string) ([]byte, error) {
 	ciphertext, err := r.target.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return ciphertext, err
 	}
-	return ciphertext, err
+	// The cleanup of a later generation may have deleted it.
+	if last, err := r.FindLastGeneration(ctx); err != nil || last > r.readGeneration.Load() {
+		return nil, cmp.Or(err, ErrSuperseded)
+	}
+	return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
 }
 
 // decrypt overwrites ciphertext: the reader has copied each block before it returns the block's plaintext, which is shorter.

@@ -61,17 +61,24 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		if len(r.ExcludedIDs) > 0 {
-			return false, errors.New(`the restore has already finished; delete the excluded files with "smalti rm", unless it had the same list`)
-		}
-		return true, nil
-	} else if err := r.checkCluster(cluster); err != nil {
+	if err := r.checkCluster(cluster); err != nil {
 		return false, err
 	}
 	r.now = time.UnixMilli(cluster.EarliestTimeMs)
 	if r.excluded, err = r.resolveIDs(ctx, r.ExcludedIDs); err != nil {
 		return false, fmt.Errorf("find the excluded files: %w", err)
+	}
+	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
+		for volume := range r.excluded {
+			export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume})
+			if err == nil && export.Description != nil {
+				err = r.deleteExcludedFiles(ctx, export)
+			}
+			if err != nil {
+				return false, err
+			}
+		}
+		return true, nil
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
 	if err != nil {
@@ -97,7 +104,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		}
 		return r.restoreVolumes(groupCtx)
 	})
-	if err := cmp.Or(group.Wait(), r.failures.Join("are incomplete, and their missing files get 503; run the restore again, with --skip-damaged to give those up")); err != nil {
+	if err := cmp.Or(group.Wait(), r.failures.Join("are incomplete, and their missing files get 503; run the restore again; --skip-damaged gives up the files that no repetition can restore")); err != nil {
 		return false, err
 	}
 	return r.finish(ctx, index)

@@ -212,7 +212,7 @@ func computeTTL(remaining, originalTTL time.Duration, maxSeconds uint32) time.Du
 	for 2*step <= max(originalTTL, remaining)/ttlStepDivisor {
 		step *= 2
 	}
-	ttl := (remaining + step - 1) / step * step
+	ttl := (remaining + step - 1).Truncate(step)
 	if maxSeconds != 0 {
 		return min(ttl, time.Duration(maxSeconds)*time.Second)
 	}

@@ -16,7 +16,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
+
+var errVolumeClosed = errors.New("the volume lacks files, but a waiver or an earlier run has ended its restore")
 
 // startInSlot waits for room in slots, and then runs task in group. ctx is that of group.
 func startInSlot(ctx context.Context, group *errgroup.Group, slots chan struct{}, task func() error) {
@@ -75,6 +78,9 @@ func (r *restore) uploadSegment(ctx context.Context, volume *repository.Volume, 
 
 func (r *restore) issueToken(ctx context.Context, id fileid.ID) (string, error) {
 	response, err := clusterclient.Call(ctx, r.Cluster, protocol.IssueRestoreToken, &protocol.IssueRestoreTokenRequest{Volume: id.Volume, FirstKey: id.Key()})
+	if rpc.CodeOf(err) == rpc.Sealed {
+		return "", errVolumeClosed
+	}
 	return response.GetToken(), err
 }
 
@@ -94,6 +100,9 @@ func (r *restore) uploadFile(ctx context.Context, id fileid.ID, token string, fi
 	info, err := r.Cluster.PutWithRenewal(ctx, client.Assignment{ID: id.String(), Token: token}, file.Content, getAttributes(file), renewToken)
 	if errors.Is(err, client.ErrDeleted) {
 		return nil // It has expired, or was deleted during the restore.
+	} else if errors.Is(err, client.ErrSealed) || errors.Is(err, client.ErrNoSpace) {
+		// Full disks cause both, and the id can be used again. If the volume is really sealed, the next run gets no token.
+		return rpc.Errorf(rpc.Unavailable, "too few replicas have stored a file; check the space of their disks: %s", err.Error())
 	} else if err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (
@@ -74,7 +73,7 @@ func (r *restore) restoreEach(ctx context.Context, summaries []*repository.Volum
 
 // isDamage reports whether no repetition can restore the files that err concerns.
 func isDamage(err error) bool {
-	return errors.Is(err, repository.ErrDamaged) || rpc.CodeOf(err) == rpc.Sealed || errors.Is(err, client.ErrConflict)
+	return errors.Is(err, repository.ErrDamaged) || errors.Is(err, errVolumeClosed) || errors.Is(err, client.ErrConflict)
 }
 
 // skipDamage returns err, unless SkipsDamage covers it.
@@ -98,7 +97,7 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 	stored := volume.ListStoredKeys()
 	// A key floor of fileid.KeyLimit would keep a restarted replica from taking uploads.
 	nextKey := uint32(fileid.KeyLimit - 1)
-	if stored.Contains(nextKey) {
+	if stored.Contains(nextKey) || volume.Tombstones.Contains(nextKey) {
 		nextKey++
 	}
 	if export.Description == nil {
@@ -107,16 +106,15 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 		}
 	}
 	tombstones := r.listTombstones(volume, stored)
-	var files []uint64
-	for key := range tombstones.Subtract(export.Deleted).Keys() {
-		if key < nextKey {
-			files = append(files, protocol.PackFile(summary.Volume, key))
-		}
-	}
-	for batch := range slices.Chunk(files, filesPerDelete) {
-		if _, err := clusterclient.Call(ctx, r.Cluster, protocol.DeletePartFiles, &protocol.DeleteRequest{Files: batch}); err != nil {
+	missingTombstones := tombstones.Subtract(export.Deleted)
+	if export.Description != nil {
+		if err := r.deleteExcludedFiles(ctx, export); err != nil {
 			return err
 		}
+		missingTombstones = missingTombstones.Subtract(r.excluded[summary.Volume])
+	}
+	if err := r.recordTombstones(ctx, summary.Volume, missingTombstones); err != nil {
+		return err
 	}
 	if err := r.uploadFiles(ctx, volume, stored.Subtract(tombstones).Subtract(export.Committed).Subtract(export.Deleted)); err != nil {
 		return err
@@ -125,6 +123,40 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 		return nil
 	}
 	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{Action: protocol.ChangeRestoreRequest_SEAL_VOLUME, Volume: &protocol.VolumeDescription{Id: summary.Volume}})
+}
+
+// deleteExcludedFiles is for a volume that an earlier run has created, which may have excluded fewer files.
+func (r *restore) deleteExcludedFiles(ctx context.Context, export *protocol.VolumeExport) error {
+	description := export.Description
+	keys := r.excluded[description.Id].Subtract(export.Deleted)
+	if description.Import != nil || description.Class.GetCollection() == protocol.ObjectCollection {
+		return r.recordTombstones(ctx, description.Id, keys)
+	}
+	// Only an ordinary delete also ends the reads that replicas serve without the log.
+	group, ctx := errgroup.WithContext(ctx)
+	signer := fileid.NewSigner(description.Id, description.Secret)
+	for key := range keys.Keys() {
+		id := signer.Sign(key, 1).String()
+		startInSlot(ctx, group, r.uploadSlots, func() error { return r.Cluster.Delete(ctx, id) })
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return group.Wait()
+}
+
+// recordTombstones bypasses the replicas. So keys must have no copies, unless the volume's reads always ask the log.
+func (r *restore) recordTombstones(ctx context.Context, volume uint32, keys bitmap.Bitmap) error {
+	for batch := range slices.Chunk(slices.Collect(keys.Keys()), filesPerDelete) {
+		request := new(protocol.DeleteRequest)
+		for _, key := range batch {
+			request.Files = append(request.Files, protocol.PackFile(volume, key))
+		}
+		if _, err := clusterclient.Call(ctx, r.Cluster, protocol.DeletePartFiles, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restore) createVolume(ctx context.Context, summary *repository.VolumeSummary, description *protocol.VolumeDescription, nextKey uint32) error {
