@@ -37,7 +37,9 @@ type cluster struct {
 	machines          []*machine
 	metadataAddresses []string
 	hasZones          bool
-	processes         sync.WaitGroup
+	// firstVolumeID is 0 except in a cluster for a restore.
+	firstVolumeID uint32
+	processes     sync.WaitGroup
 
 	// application has only an endpoint.
 	application *machine
@@ -75,7 +77,7 @@ func (s *simulation) addMetadataNode(index int) {
 	newConfig := func(system vfs.FS, directory string) metaserver.Config {
 		return metaserver.Config{
 			ClusterID: clusterID, FileSystem: system, Directory: directory, Addresses: s.metadataAddresses, NodeIndex: index,
-			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold,
+			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold, FirstVolumeID: s.firstVolumeID,
 		}
 	}
 	s.labelMachine(m)

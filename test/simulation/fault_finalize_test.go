@@ -18,7 +18,7 @@ var _ = register(&faults, fault{name: "finalize", severity: transient, inject: f
 
 // bootstrapMetadataNode starts one seed in three as an upgrade that is not finalized.
 func (s *simulation) bootstrapMetadataNode(config metaserver.Config) error {
-	if rand.New(rand.NewPCG(s.seed, 3)).IntN(3) != 0 {
+	if config.FirstVolumeID != 0 || rand.New(rand.NewPCG(s.seed, 3)).IntN(3) != 0 {
 		return metaserver.Bootstrap(config)
 	}
 	state := metadata.New(1)

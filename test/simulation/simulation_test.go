@@ -35,6 +35,7 @@ type simulation struct {
 	cluster
 	fileSet
 	collections collectionSet
+	backups     backupSet
 	round       *round
 	// maxSeverity is that of all rounds so far.
 	maxSeverity severity
@@ -71,6 +72,7 @@ func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duratio
 		})
 		s.tasks.Wait()
 		s.stopCluster()
+		s.restoreLastBackup()
 		outcome = result{Trace: s.trace.Sum64(), Duration: harness.GetElapsed(), Counts: s.monitor.counts}
 	})
 	return outcome

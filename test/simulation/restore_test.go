@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/restore"
+	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+// restoreFaults need no file of the simulation's own.
+var restoreFaults = []string{"crash", "power loss", "power loss of many machines", "graceful shutdown", "pause", "partition", "connection reset", "full disk", "wiped disk", "restored disk", "move", "compaction"}
+
+var finishedRestore = rarePath{name: "a restore under faults"}
+
+var _ = register(&rarePaths, finishedRestore)
+
+// restoreLastBackup follows the end of the seed's cluster. It omits backups with a name index, which a restore rebuilds on a real disk.
+func (source *simulation) restoreLastBackup() {
+	backup := source.backups.checked
+	if backup == nil || backup.hasIndex || len(backup.files) == 0 || source.hasFailed {
+		return
+	}
+	s := &simulation{t: source.t, seed: source.seed, random: source.random, trace: source.trace, cluster: cluster{firstVolumeID: 1 << 24}}
+	s.monitor.counts, s.filesByKey = map[string]int{}, map[fileKey]*file{}
+	s.startTask(func() {
+		s.startCluster()
+		s.restoreUnderFaults(backup)
+		source.monitor.addCount(finishedRestore.getCountName())
+	})
+	s.tasks.Wait()
+	s.stopCluster()
+}
+
+func (s *simulation) restoreUnderFaults(backup *checkedBackup) {
+	objects := targettest.NewMemory(backup.objects)
+	source, err := backup.openSource(objects)
+	if err != nil {
+		s.failf("Restored: %v", err)
+	}
+	objects.CheckOperation = func(string, string) error {
+		time.Sleep(rand.N(time.Second))
+		return nil
+	}
+	s.round = &round{appliedRemedies: map[string]bool{}, severity: destructive, victims: slices.Concat(
+		drawSubset(s, s.listMachines(metadataRole), len(s.metadataAddresses)/2), drawSubset(s, s.listMachines(volumeRole), 1),
+	)}
+	enabled := drawSubset(s, filterElements(faults, func(f fault) bool { return slices.Contains(restoreFaults, f.name) }), 4)
+	isFinished, faultEndTime := false, harness.GetElapsed()+20*time.Second
+	repeatUntil := func(isOver func() bool, maxInterval time.Duration, step func()) <-chan struct{} {
+		return s.startTask(func() {
+			for s.sleepUpTo(maxInterval); !isOver(); s.sleepUpTo(maxInterval) {
+				step()
+			}
+		})
+	}
+	var tasks []<-chan struct{}
+	for range 2 {
+		tasks = append(tasks, repeatUntil(func() bool { return harness.GetElapsed() > faultEndTime }, 3*time.Second, func() { s.injectFault(drawElement(s, enabled)) }))
+	}
+	for range 4 {
+		tasks = append(tasks, repeatUntil(func() bool { return isFinished }, 100*time.Millisecond, func() {
+			_ = s.readRestoredFile(drawElement(s, backup.files), time.Second) // Any file may get 503 so far.
+		}))
+	}
+	s.waitUntilResolved(func() (err error) {
+		ctx, cancel := context.WithTimeout(context.Background(), drawElement(s, []time.Duration{s.drawDuration(10 * time.Second), time.Minute}))
+		defer cancel()
+		var hasFinished bool
+		s.runUnlocked(func() {
+			hasFinished, err = restore.Run(ctx, restore.Config{Source: source, Cluster: s.goClient, Volumes: allVolumes})
+		})
+		s.logf("the restore returned %t, %v", hasFinished, err)
+		if err == nil && !hasFinished {
+			return errors.New("the restore has not finished")
+		}
+		return err
+	})
+	isFinished = true
+	s.waitForTasks(tasks...)
+	s.waitUntilResolved(func() error {
+		for _, f := range backup.files {
+			if err := s.readRestoredFile(f, 5*time.Second); err != nil && !f.isImported { // Its volume may not be cut over.
+				return err
+			}
+		}
+		return nil
+	})
+	s.waitForConvergence()
+}
+
+// readRestoredFile fails the seed after a wrong answer, and returns any other error.
+func (s *simulation) readRestoredFile(f backedUpFile, timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var data []byte
+	s.runUnlocked(func() {
+		var download *client.File
+		if download, err = s.goClient.Get(ctx, f.id); err == nil {
+			data, err = io.ReadAll(download)
+			err = errors.Join(err, download.Close())
+		}
+	})
+	switch isAbsent := errors.Is(err, client.ErrNotFound); {
+	case isAbsent && f.content == nil:
+		return nil
+	case isAbsent, err == nil && (f.content == nil || !bytes.Equal(data, f.content.getBytes())):
+		s.failf("Restored: the read of %s returned %d bytes and the error %v, expected %v", f.id, len(data), err, f.content)
+	case err != nil:
+		return fmt.Errorf("read %s: %w", f.id, err)
+	}
+	return nil
+}
