@@ -164,6 +164,19 @@ linters:
             - github.com/mosaic-lens/smalti/internal/index
             - github.com/mosaic-lens/smalti/internal/api/httpapi
             - github.com/mosaic-lens/smalti/client
+        backup:
+          list-mode: lax
+          files: ["**/internal/backup/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/backup
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/erasure/image
+            - github.com/mosaic-lens/smalti/internal/index
+            - github.com/mosaic-lens/smalti/internal/net/rpc
+            - github.com/mosaic-lens/smalti/internal/seaweed/needlemap
+            - github.com/mosaic-lens/smalti/client
         client:
           list-mode: lax
           files: ["${base-path}/client/**", "!$test"]

@@ -161,6 +161,12 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: Compaction is paused or does not keep up, runbook: Disks are full}
+      # The age is +Inf in a cluster without backups, and after a rebuild.
+      - alert: SmaltiBackupOld
+        expr: min(smalti_cluster_backup_age_seconds) > 50 * 3600 and min(min_over_time(smalti_cluster_backup_age_seconds[30d])) < Inf
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: No backup has completed for over 50 hours or since a rebuild, runbook: Backups}
 
   # None of these fires in a cluster without the scrape job smalti-index.
   - name: smalti-index

@@ -35,6 +35,8 @@ type commands struct {
 	Status  cli.StatusCommand  `cmd:"" group:"Operate" help:"Show the health of the cluster."`
 	Admin   cli.AdminCommand   `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`
 	Import  cli.ImportCommand  `cmd:"" group:"Operate" help:"Import SeaweedFS volumes under their ids."`
+	Backup  cli.BackupCommand  `cmd:"" group:"Operate" help:"Back the cluster up to a directory or an S3 bucket, or verify a backup."`
+	Restore cli.RestoreCommand `cmd:"" group:"Operate" help:"Fill a new cluster from a backup, or save deleted files again."`
 	Salvage cli.SalvageCommand `cmd:"" group:"Operate" help:"Export the files of disks that cannot rejoin the cluster."`
 	Bench   benchCommand       `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
 

@@ -184,3 +184,13 @@ tests:
       - expr: *firing
         eval_time: 3h40m
         exp_samples: [{labels: '{alertname="SmaltiReplicasShareDomain"}', value: 1}, {labels: '{alertname="SmaltiVolumeServersIsolated"}', value: 1}]
+
+  - name: backups begin late, and then stop
+    interval: 1m
+    input_series:
+      - *majority
+      - {series: 'smalti_cluster_backup_age_seconds{instance="m1"}', values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf 179400+60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 14m}
+      - {expr: *firing, eval_time: 24m}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="SmaltiBackupOld"}', value: 1}]}
