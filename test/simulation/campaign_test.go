@@ -57,7 +57,7 @@ func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
 
 func newSeedCommand(binary string, seed uint64, timeout time.Duration) *exec.Cmd {
 	arguments := []string{"-test.v", "-test.run=^TestSeeds$", "-seeds=1", fmt.Sprint("-first-seed=", seed), fmt.Sprint("-test.timeout=", timeout)}
-	for _, name := range []string{"rounds", "simulated-time", "fault", "index", "logs", "answers"} {
+	for _, name := range []string{"rounds", "simulated-time", "fault", "index", "stripes", "logs", "answers"} {
 		arguments = append(arguments, fmt.Sprintf("-%s=%s", name, flag.Lookup(name).Value))
 	}
 	return harness.NewDeterministicCommand(binary, arguments...)

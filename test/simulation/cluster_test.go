@@ -52,6 +52,9 @@ func (s *simulation) startCluster() {
 	s.application = &machine{address: "application:1", endpoint: s.network.Listen("application:1")}
 	serverCount := maxVolumeServerCount - s.random.IntN(3)
 	s.hasZones = serverCount == maxVolumeServerCount && !s.drawOneIn(4)
+	if s.hasStripes() {
+		serverCount = s.drawStripeServerCount()
+	}
 	for index := range drawElement(s, []int{3, 5}) {
 		s.metadataAddresses = append(s.metadataAddresses, fmt.Sprintf("m%d:1", index))
 	}
@@ -77,7 +80,7 @@ func (s *simulation) addMetadataNode(index int) {
 	newConfig := func(system vfs.FS, directory string) metaserver.Config {
 		return metaserver.Config{
 			ClusterID: clusterID, FileSystem: system, Directory: directory, Addresses: s.metadataAddresses, NodeIndex: index,
-			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold, FirstVolumeID: s.firstVolumeID,
+			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold, EncodeAfter: s.getEncodeAfter(), FirstVolumeID: s.firstVolumeID,
 		}
 	}
 	s.labelMachine(m)

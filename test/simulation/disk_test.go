@@ -92,9 +92,11 @@ type storedCopy struct {
 
 func (c storedCopy) String() string { return c.server.address + c.path }
 
-// getVolumeID returns 0 for a copy outside a replica, as in a journal.
+// getVolumeID returns 0 for a copy outside a replica, as in a journal or a shard.
 func (c storedCopy) getVolumeID() (volume uint32) {
-	_, _ = fmt.Sscanf(c.path, "/data/%d-", &volume)
+	if _, err := fmt.Sscanf(c.path, "/data/%d-", &volume); err != nil {
+		return 0
+	}
 	return volume
 }
 

@@ -18,9 +18,18 @@ import (
 // The status must become healthy, and the disks must then bear it out.
 var _ = register(&invariants, invariant{name: "Redundancy", checkConverged: checkHealth, checkAfterConvergence: func(s *simulation) error {
 	s.sleep(time.Second) // The third copy of the last upload.
-	copies := s.scanDisks()
+	copies, isEncoded := s.scanDisks(), map[uint32]bool{}
+	if s.hasStripes() { // The invariant Stripes checks those. A volume is encoded before it loses a full replica, so the scan comes first.
+		s.waitUntilResolved(func() error {
+			volumes, err := s.listVolumes()
+			for _, volume := range volumes {
+				isEncoded[volume.Id] = volume.Stripe != nil
+			}
+			return err
+		})
+	}
 	for _, f := range s.files {
-		if f.savedContent == nil || f.mayBeDeleted {
+		if f.savedContent == nil || f.mayBeDeleted || isEncoded[f.volume] || f.isImported && s.hasStripes() {
 			continue
 		}
 		stored := copies[f.savedContent.serial]

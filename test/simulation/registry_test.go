@@ -46,6 +46,8 @@ type operation struct {
 	weight int
 	// needsIndex omits it in a cluster without a name index.
 	needsIndex bool
+	// needsStripes omits it in a cluster that is too small for erasure coding.
+	needsStripes bool
 	// run reports whether the operation succeeded.
 	run func(s *simulation) bool
 }

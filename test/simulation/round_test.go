@@ -35,6 +35,9 @@ type round struct {
 // The others are from a small subset, because faults that recur interact more than many different ones.
 func (s *simulation) runRound(index int) {
 	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism && f.severity < disaster })
+	if s.hasStripes() { // A rebuild of the metadata refuses encoded volumes.
+		available = filterElements(available, func(f fault) bool { return f.severity < disaster && f.name != "lasting full disks" })
+	}
 	selected := filterElements(available, func(f fault) bool { return regexp.MustCompile(*firstFault).MatchString(f.name) })
 	require.NotEmpty(s.t, selected, "no fault matches -fault=%s", *firstFault)
 	first := drawElement(s, selected)
@@ -130,7 +133,7 @@ func (s *simulation) injectFaultAt(f fault, target *machine) {
 func (s *simulation) startWorkload() (stop func()) {
 	var weighted []operation
 	for _, o := range operations {
-		if s.index != nil || !o.needsIndex {
+		if (s.index != nil || !o.needsIndex) && (s.hasStripes() || !o.needsStripes) {
 			weighted = append(weighted, slices.Repeat([]operation{o}, o.weight)...)
 		}
 	}
