@@ -146,7 +146,7 @@ func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*
 	timer := time.AfterFunc(slowCallDelay, func() {
 		current, isRecent := c.locations.getRecent(volume)
 		if !isRecent {
-			if repeated, err := c.lookUpReplicas(ctx, volume); err == nil {
+			if repeated, err := c.locateForRead(ctx, volume); err == nil {
 				current = repeated
 			}
 		}

@@ -36,6 +36,38 @@ A 200 also needs a verified copy, which only a commit gives. A 404 needs a tombs
 | All three disks are cloned to new hosts, and the old processes run on | The clones serve and take uploads. Their deletes get 503 until an old address sends a heartbeat, or until `admin confirm-stopped` |
 | A gateway has no location, or an old one | It asks every volume server for its volumes. Locations only route |
 
+## Checks
+
+`internal/cluster/readstate` visits all 291,373 states of a model with one file, sets of two among four addresses, three changes and a restart. It finds a served delete without any one of seven rules.
+The whole-system simulation found the removal of the intent in 9 of 14 seeds, and that of the rule on former addresses in 5 of 20, with the faults that cut replicas off from the log.
+
+| What failed | Cause | Change |
+|---|---|---|
+| 2 of the first 39 seeds: a replica refused throughout an outage | We required it to be confirmed, which a replica of a sealed volume learns only from its first read after a restart of a majority | No such condition: all replicas together are a confirmation quorum |
+| 1 of those seeds: a new volume was unreadable | An open volume loaded its file states 1.5 s after its creation. Those volumes have the newest files | It loads them when it is opened |
+| 2 of 8 runs through a gateway with paused metadata nodes: 1 and 4,361 failed reads | Not established. A read asked the volume servers once, and then waited for its lookup, which has no timeout at a paused node | It keeps asking. No failure in 8 further runs, at a lower load |
+| `smalti dev` on other ports | Every replica has a new address, so we expected its deletes to be refused | It confirms the change itself. We rejected a proof by directory: a block-level clone has the same inode, host name and machine id |
+
+## Cost
+
+Five metadata nodes and four volume servers with two threads each, data in memory, 4 KiB files, 12 s in an open loop. The machine has 32 cores and had a load average of 53 to 78, so only large differences count.
+The values are microseconds of CPU time for each operation, at all volume servers together, in three alternating runs.
+
+| | Before | After |
+|---|---|---|
+| 5,200 reads/s | 209; 151; 99 | 182; 186; 105 |
+| 1,000 uploads/s and 1,000 deletes/s | 392; 461; 653 | 366; 626; 579 |
+| 5,200 reads/s with the Go client, all metadata nodes killed | 42,711 of 62,400 failed, in one run | 234; 250; 262. None failed, and the longest took 181 ms |
+| The same through a gateway, all metadata nodes paused | | 237 to 331 in eight runs. None failed, and the longest took 509 ms |
+
+A normal read gains one atomic load, and a delete one bit in memory and about 10 bytes in its request. At 1,300 reads/s a server, the outage's reads made 1.7 calls each, so they were hardly batched; with a backlog that fell to 0.4.
+Among 600 servers few reads will share a call, so the cost there is two calls for each read. The metadata nodes had spent 136 to 323 µs on each read of the first row.
+
+## Not covered
+
+Imported ids get 503. Their route and map are looked up in the log, and their deletes also come from importers, from servers without a replica, and as recorded deletes, none of which has a coordinator.
+Once an import is finished only the second kind remains, so a volume that is cut over could follow the same rules, if `finish-import --undo` unsettled its sets.
+
 ## Options
 
 | Option | Why not |

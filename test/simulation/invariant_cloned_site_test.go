@@ -13,6 +13,9 @@ import (
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
+// maxServerListAge is the longest interval at which a client fetches the list of servers, and one call.
+const maxServerListAge = 11 * time.Second
+
 // All volume disks are cloned to new hosts, while the originals run on without the log. Those serve no deleted
 // file, and once they are stopped, the command that the refusal names ends it.
 var _ = register(&invariants, invariant{name: "Cloned site", checkAfterConvergence: func(s *simulation) error {
@@ -44,7 +47,7 @@ var _ = register(&invariants, invariant{name: "Cloned site", checkAfterConvergen
 	s.machines = filterElements(s.machines, func(m *machine) bool { return !slices.Contains(clones, m) })
 	restartOriginals()
 	s.waitUntilResolved(func() error { return s.checkAllReady(originals) })
-	s.sleep(settleTime)
+	s.sleep(maxServerListAge) // Every address in the list of a client is outdated.
 	if err := s.runAdmin(10*time.Second, "confirm-stopped %s", strings.Trim(fmt.Sprint(clones), "[]")); err != nil {
 		return err
 	}
