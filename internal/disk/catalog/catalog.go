@@ -44,7 +44,7 @@ type Catalog struct {
 	mutex    sync.Mutex
 	entries  map[uint32]*Entry // By volume.
 	unsynced map[uint32]bool
-	// unsyncedTombstones has the next Update.DeletedFiles.
+	// unsyncedTombstones has the next Update.DeletedFiles, and the new tombstones of the entries in unsynced.
 	unsyncedTombstones []uint64
 	// unsyncedPins has the files of the next Update.PinnedDigests.
 	unsyncedPins []uint64
@@ -250,7 +250,7 @@ func (c *Catalog) AddTombstones(volume uint32, keys []uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range keys {
-		if c.addTombstoneLocked(volume, key) && !c.unsynced[volume] {
+		if c.addTombstoneLocked(volume, key) {
 			c.unsyncedTombstones = append(c.unsyncedTombstones, protocol.PackFile(volume, key))
 		}
 	}

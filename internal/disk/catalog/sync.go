@@ -32,7 +32,7 @@ func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
 	isRewrite := c.needsRewrite() && (c.hasDamagedTail || !c.isRewriteLarge())
-	update := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
+	update, tombstones := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
 	if update == nil && !isRewrite {
 		return nil
 	}
@@ -46,12 +46,12 @@ func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time
 	if !isRewrite && update != nil {
 		update.Position = getPosition()
 		frame := encodeFrame(update)
-		if err = c.extendReserve(len(frame)); err == nil || vfs.ClassifyError(err) == vfs.ClassNoSpace {
+		if err = c.extendReserve(len(frame)); err == nil || vfs.ClassifyError(err) == vfs.ClassNoSpace && !c.needsIndexReserve(len(frame)) {
 			err = c.appendFrame(frame, update.countEntries(), 0, true)
 		}
 	}
 	if err != nil {
-		c.restoreUnsynced(cmp.Or(update, new(Update)))
+		c.restoreUnsynced(cmp.Or(update, new(Update)), tombstones)
 		c.recordFailure(err)
 		return err
 	}
@@ -138,16 +138,17 @@ func (c *Catalog) appendFrame(frame []byte, entryCount, markCount int, shouldSyn
 }
 
 // takeUnsynced returns the changes to append, or nil. Unless isDue is set, only a changed entry causes an append.
-func (c *Catalog) takeUnsynced(isDue bool) *Update {
+// tombstones also has the new ones that are in the entries of update.
+func (c *Catalog) takeUnsynced(isDue bool) (update *Update, tombstones []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	generation, pins := c.generation, c.takeUnsyncedPinsLocked()
 	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && len(c.collections.unsynced) == 0 && (generation == 0 || generation == c.syncedGeneration) &&
 		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
-		return nil
+		return nil, nil
 	}
 	// An entry has its own tombstones, and may have voided earlier ones.
-	update := &Update{Generation: generation, PinnedDigests: pins, DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
+	update = &Update{Generation: generation, PinnedDigests: pins, DeletedFiles: slices.DeleteFunc(slices.Clone(c.unsyncedTombstones), func(file uint64) bool {
 		volume, _ := protocol.UnpackFile(file)
 		return c.unsynced[volume]
 	})}
@@ -155,20 +156,20 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 		update.Entries = append(update.Entries, c.entries[volume].clone())
 	}
 	clear(c.unsynced)
-	c.unsyncedTombstones = nil
+	tombstones, c.unsyncedTombstones = c.unsyncedTombstones, nil
 	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
 	update.Collections, c.collections.unsynced = c.collections.unsynced, nil
-	return update
+	return update, tombstones
 }
 
 // restoreUnsynced leaves the volumes of an update that failed to the next sync.
-func (c *Catalog) restoreUnsynced(update *Update) {
+func (c *Catalog) restoreUnsynced(update *Update, tombstones []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, entry := range update.Entries {
 		c.unsynced[entry.Volume.Id] = true
 	}
-	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
+	c.unsyncedTombstones = append(tombstones, c.unsyncedTombstones...)
 	c.unsyncedPins = slices.AppendSeq(c.unsyncedPins, maps.Keys(update.PinnedDigests))
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 	c.collections.unsynced = append(update.Collections, c.collections.unsynced...)

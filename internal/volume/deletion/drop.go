@@ -58,7 +58,7 @@ func (s *Service) persistAllTombstones(ctx context.Context, request *protocol.Ge
 	}
 	d.Catalog().AddTombstones(volume.Id, slices.Collect(deleted.Subtract(d.Catalog().ListTombstonesExcept(volume.Id, nil)).Keys()))
 	err = d.WaitForCatalogSync(ctx)
-	if r := s.manager.Get(volume.Id); err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace && r != nil && r.Disk() == d && !r.IsIndex() {
+	if r := s.manager.Get(volume.Id); err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace && r != nil && r.Disk() == d {
 		err = s.persistInStore(ctx, r, deleted)
 	}
 	if err != nil {
@@ -69,6 +69,9 @@ func (s *Service) persistAllTombstones(ctx context.Context, request *protocol.Ge
 
 // persistInStore makes the tombstones of those keys of deleted durable that the store has a record of.
 func (s *Service) persistInStore(ctx context.Context, r *replica.Replica, deleted bitmap.Bitmap) error {
+	if r.IsIndex() {
+		return syncIndexTombstones(ctx, r)
+	}
 	persistKeys := func() error {
 		stored, _, err := r.Store().ListKeys()
 		if err != nil {

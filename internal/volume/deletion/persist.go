@@ -110,8 +110,11 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 		}
 		if err == nil {
 			continue
-		} else if vfs.ClassifyError(err) != vfs.ClassNoSpace || part.IsIndex() { // A stripe has no record that could take a tombstone.
+		} else if vfs.ClassifyError(err) != vfs.ClassNoSpace {
 			return err
+		} else if part.IsIndex() {
+			writes.Go(func() error { return syncIndexTombstones(ctx, part.Replica) })
+			continue
 		}
 		// A rebuild also reads the tombstones of the store.
 		if err := part.PrepareTombstones(part.keys); err != nil {
@@ -134,6 +137,14 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 		return err
 	}
 	return storage.ErrNoRecord
+}
+
+// syncIndexTombstones follows a sync that found no space. A stripe has no record that could take a tombstone.
+func syncIndexTombstones(ctx context.Context, r *replica.Replica) error {
+	_, err := async.Await(ctx, func(done func(struct{}, error)) {
+		r.Disk().Tasks().Go(func() { done(struct{}{}, r.Disk().Catalog().SyncIndexTombstones(r.VolumeID())) })
+	})
+	return err
 }
 
 func (s *Service) persistDrop(ctx context.Context, volume uint32) error {
