@@ -33,6 +33,8 @@ type fault struct {
 	isLasting bool
 	// needsIndex makes a round that starts with the fault add a name index.
 	needsIndex bool
+	// needsStripes omits the fault in a cluster that encodes no volume. In another, the second round starts with such a fault.
+	needsStripes bool
 	// roles has those of the possible targets. nil means any.
 	roles []role
 	// inject returns when the fault has ended, and reports whether it took effect.

@@ -36,13 +36,16 @@ type round struct {
 func (s *simulation) runRound(index int) {
 	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism && f.severity < disaster })
 	if s.hasStripes() { // A rebuild of the metadata refuses encoded volumes.
-		available = filterElements(available, func(f fault) bool { return f.severity < disaster && f.name != "lasting full disks" })
+		available = filterElements(available, func(f fault) bool { return f.severity < disaster })
 	}
+	available = filterElements(available, func(f fault) bool { return s.hasStripes() || !f.needsStripes })
 	selected := filterElements(available, func(f fault) bool { return regexp.MustCompile(*firstFault).MatchString(f.name) })
 	require.NotEmpty(s.t, selected, "no fault matches -fault=%s", *firstFault)
 	first := drawElement(s, selected)
 	if index == 0 {
 		first = selected[s.seed%uint64(len(selected))]
+	} else if shardFaults := filterElements(selected, func(f fault) bool { return f.needsStripes }); index == 1 && len(shardFaults) > 0 {
+		first = shardFaults[s.seed%uint64(len(shardFaults))]
 	}
 	s.prepareIndex(first, index)
 	s.round = &round{appliedRemedies: map[string]bool{}, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
