@@ -205,13 +205,9 @@ func TestDeleteDuringTheEncodingDoesNotAbortIt(t *testing.T) {
 // A rebuild of the metadata would make such a file live again, without content.
 func TestEncoderOmitsNoFileWhoseTombstoneOneCatalogHas(t *testing.T) {
 	simulateSealedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
-		parsed, err := fileid.Parse(v.ids[0])
-		require.NoError(v.t, err)
-		servers, volume := v.listReplicaServers(), v.getState()
+		servers := v.listReplicaServers()
 		failCatalogWrites(servers[1:])
-		_, err = protocol.Delete.Call(v.t.Context(), v.admin, &protocol.DeleteRequest{Files: []uint64{protocol.PackFile(volume.Id, parsed.Key())}})
-		require.NoError(v.t, err)
-		delete(v.contents, v.ids[0])
+		v.deleteFile(v.ids[0]) // The other two tombstones are only in stores, which the conversion would erase.
 		v.requestEncoding()
 		v.waitUntil("the stripe is aborted", func() bool { return v.sumCounter("aborted_stripes") > 0 })
 		require.Zero(v.t, v.sumCounter("shard_written_bytes"))
