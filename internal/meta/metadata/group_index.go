@@ -1,11 +1,6 @@
 package metadata
 
-import (
-	"slices"
-	"sync/atomic"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-)
+import "slices"
 
 // groupIndex has the groups that the volumes refer to. contents.indexMutex guards it, so
 // the goroutine that applies commands may read it without a lock.
@@ -25,8 +20,6 @@ type groupEntry struct {
 	shardBytes uint64
 	// slot is at least the last one that changed the group or a stripe of it.
 	slot uint64
-	// encodedMembers, unless nil, is the wire form of the members of group, which all messages share.
-	encodedMembers atomic.Pointer[[]*protocol.ShardMember]
 }
 
 func newGroupIndex() groupIndex {
@@ -86,7 +79,6 @@ func (x *groupIndex) setGroup(group *Group) {
 		x.entries[group.ID] = new(groupEntry)
 	}
 	x.entries[group.ID].group, x.lastID = group, max(x.lastID, group.ID)
-	x.entries[group.ID].encodedMembers.Store(nil)
 	x.indexMembers(group, true)
 }
 

@@ -124,22 +124,7 @@ func (s *State) encodeStripe(stripe *Stripe) *protocol.Stripe {
 	}
 }
 
-// encodeMembers returns messages that must not be modified. A change of a member's address replaces its groups.
 func (s *State) encodeMembers(group *Group) []*protocol.ShardMember {
-	c := s.current.Load()
-	c.indexMutex.RLock()
-	defer c.indexMutex.RUnlock()
-	entry := c.groups.entries[group.ID]
-	if entry == nil || entry.group != group {
-		return s.buildMembers(group)
-	}
-	if entry.encodedMembers.Load() == nil {
-		entry.encodedMembers.Store(new(s.buildMembers(group)))
-	}
-	return *entry.encodedMembers.Load()
-}
-
-func (s *State) buildMembers(group *Group) []*protocol.ShardMember {
 	values, members := make([]protocol.ShardMember, len(group.Members)), make([]*protocol.ShardMember, len(group.Members))
 	for index, member := range group.Members {
 		values[index] = protocol.ShardMember{
