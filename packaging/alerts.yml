@@ -75,7 +75,7 @@ groups:
         expr: min(smalti_cluster_no_copy_volumes and smalti_log_has_quorum == 1) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} volumes have no complete, available replica", runbook: Replace a volume server}
+        annotations: {summary: "{{ $value }} volumes have no complete, available replica, or too few shards", runbook: Replace a volume server}
       - alert: SmaltiVolumesUnconfirmed
         expr: min(smalti_cluster_waiting_volumes{state="unconfirmed"} and ignoring (state) smalti_log_has_quorum == 1) > 0
         for: 1m
@@ -85,12 +85,17 @@ groups:
         expr: min(smalti_cluster_one_copy_volumes and smalti_log_has_quorum == 1) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} volumes have one complete, available replica", runbook: Replace a volume server}
+        annotations: {summary: "{{ $value }} volumes have one complete, available replica, or no spare shard", runbook: Replace a volume server}
       - alert: SmaltiDegradedVolumes
         expr: min(smalti_cluster_degraded_volumes) > 0
         for: 6h
         labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} volumes lack a complete third replica", runbook: Replace a volume server}
+        annotations: {summary: "{{ $value }} volumes lack a complete third replica or a shard", runbook: Replace a volume server}
+      - alert: SmaltiEncodingFails
+        expr: min(smalti_cluster_failing_encodings) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volumes keep failing to be erasure-coded", runbook: An encoding keeps failing}
       - alert: SmaltiVolumeServersUnreachable
         expr: min(smalti_cluster_unreachable_servers) > 0
         for: 15m

@@ -41,6 +41,7 @@ type metadataFlags struct {
 	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads. It is lowered to 1/16 of its disks."`
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
 	GarbageThreshold  float64       `default:"0.25" help:"Fraction of a replica that must be garbage before it is compacted."`
+	EncodeAfter       time.Duration `default:"720h" help:"Age of a sealed volume at which it is erasure-coded. Its last full replica stays that long again, but at most 24 hours."`
 }
 
 func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
@@ -53,13 +54,15 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 		return metaserver.Config{}, fmt.Errorf("--address %s is not in --metadata %v", f.Address, f.Metadata)
 	case !(f.GarbageThreshold > 0 && f.GarbageThreshold <= 1):
 		return metaserver.Config{}, fmt.Errorf("--garbage-threshold is %v, expected a fraction above 0 and up to 1", f.GarbageThreshold)
+	case f.EncodeAfter < 0:
+		return metaserver.Config{}, fmt.Errorf("--encode-after is %s, but must not be negative", f.EncodeAfter)
 	case f.VolumeSize == 0 || f.RepairGracePeriod <= 0:
 		return metaserver.Config{}, fmt.Errorf("--volume-size is %s and --repair-grace-period is %s, but both must be positive", f.VolumeSize, f.RepairGracePeriod)
 	}
 	return metaserver.Config{
 		ClusterID: f.ClusterID, Directory: f.DataDir, Addresses: f.Metadata, NodeIndex: index, Version: version.Get(),
 		VolumeSizeBytes: uint64(f.VolumeSize), RepairGracePeriod: f.RepairGracePeriod, GarbageThreshold: f.GarbageThreshold,
-		SharesBatchSignatures: f.SharedBatchSignatures,
+		SharesBatchSignatures: f.SharedBatchSignatures, EncodeAfter: max(f.EncodeAfter, time.Nanosecond),
 	}, nil
 }
 

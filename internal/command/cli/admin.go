@@ -28,6 +28,7 @@ type AdminCommand struct {
 	Rebalance      rebalanceCommand      `cmd:"" help:"Move replicas from the fullest disks to the emptiest."`
 	Seal           sealCommand           `cmd:"" help:"Close a volume to uploads."`
 	Compact        compactCommand        `cmd:"" help:"Reclaim the space of deleted files now."`
+	Encode         encodeCommand         `cmd:"" help:"Erasure-code sealed volumes now."`
 	Pause          pauseCommand          `cmd:"" help:"Pause compaction, repair or encoding."`
 	Resume         resumeCommand         `cmd:"" help:"Resume compaction, repair or encoding."`
 	Finalize       finalizeCommand       `cmd:"" help:"End a rolling upgrade, and enable the new formats."`

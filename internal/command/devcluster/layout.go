@@ -47,6 +47,7 @@ type Layout struct {
 	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
 
 	SharedBatchSignatures *bool          `json:"shared_batch_signatures" help:"As for the metadata and gateway commands."`
+	EncodeAfter           *time.Duration `json:"encode_after" placeholder:"DURATION" help:"As for the metadata command."`
 	CacheMaxAge           *time.Duration `json:"cache_max_age" placeholder:"DURATION" help:"As for the volume and gateway commands."`
 
 	DisableIndex *bool `json:"disable_index" group:"Index" help:"Start no index nodes. S3 needs them."`
@@ -100,6 +101,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		ClusterID:         stored.ClusterID,
 
 		SharedBatchSignatures: cmp.Or(flags.SharedBatchSignatures, stored.SharedBatchSignatures),
+		EncodeAfter:           cmp.Or(flags.EncodeAfter, stored.EncodeAfter),
 		CacheMaxAge:           cmp.Or(flags.CacheMaxAge, stored.CacheMaxAge),
 
 		DisableIndex:  cmp.Or(flags.DisableIndex, stored.DisableIndex),
@@ -128,6 +130,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--garbage-threshold is %v, expected 0 to 1", l.GarbageThreshold)
 	case l.RepairGracePeriod < 0:
 		return fmt.Errorf("--repair-grace-period is %v, expected a positive duration", l.RepairGracePeriod)
+	case l.EncodeAfter != nil && *l.EncodeAfter < 0:
+		return fmt.Errorf("--encode-after is %v, but must not be negative", *l.EncodeAfter)
 	case l.Zones < 0:
 		return fmt.Errorf("--zones is %d, expected a positive number", l.Zones)
 	case l.Racks > 0 && l.Racks < l.Zones:
@@ -168,6 +172,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.GarbageThreshold != 0 {
 			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
 		}
+		arguments = appendFlag(arguments, "encode-after", l.EncodeAfter)
 		arguments = appendFlag(arguments, "shared-batch-signatures", l.SharedBatchSignatures)
 		if l.hasIndex() {
 			arguments = append(arguments, "--index", strings.Join(l.listIndexAddresses(), ","))

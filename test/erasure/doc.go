@@ -1,0 +1,2 @@
+// Package erasure tests erasure coding on real processes. See docs/erasure-coding.md.
+package erasure
