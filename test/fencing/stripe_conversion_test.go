@@ -3,6 +3,7 @@ package fencing
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/shardstore"
 	"github.com/mosaic-lens/smalti/internal/erasure/codec"
 	"github.com/mosaic-lens/smalti/internal/erasure/image"
@@ -332,16 +334,21 @@ func TestDrainCopiesAShardAndALostOneIsDecoded(t *testing.T) {
 	})
 }
 
+// returnToReplicas leaves too few servers for the code.
+func (v *sealedVolume) returnToReplicas() {
+	for _, s := range v.listShards()[:3] {
+		require.NoError(v.t, v.drainServer(s.server))
+	}
+	v.waitUntil("the shards are erased", func() bool { return len(v.listShardFiles()) == 0 })
+	require.Equal(v.t, 3, v.countFullCopies())
+}
+
 func TestVolumeReturnsToFullReplicas(t *testing.T) {
 	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
 		v.deleteFile(v.ids[0])
 		damaged := v.listShards()[3]
 		v.editFile(damaged.getDevice(), damaged.path, zeroBlocks)
-		for _, s := range v.listShards()[:3] { // Too few servers remain for the code.
-			require.NoError(v.t, v.drainServer(s.server))
-		}
-		v.waitUntil("the shards are erased", func() bool { return len(v.listShardFiles()) == 0 })
-		require.Equal(v.t, 3, v.countFullCopies())
+		v.returnToReplicas()
 		require.Empty(v.t, slices.DeleteFunc(v.listPaths(""), func(path string) bool { return !strings.HasSuffix(path, ".manifest") }))
 		v.requireFiles()
 	})
@@ -358,4 +365,58 @@ func TestDropErasesTheShards(t *testing.T) {
 		v.startReady(absent.address, disks...)
 		v.waitUntil("the shards are erased", func() bool { return len(v.listShardFiles()) == 0 })
 	})
+}
+
+func TestShardWithACorruptDescriptorIsErasedWithItsStripe(t *testing.T) {
+	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
+		damaged := v.listRemoteShards()[0]
+		disks := v.powerOff(damaged.server)
+		v.editFile(disks[0], damaged.path, func(content []byte) []byte { return content[:len(content)-1] })
+		disks[0].SetHook(func(operation vfs.Operation, name string) error { // No rebuild replaces it.
+			if operation == vfs.OperationWrite && strings.HasPrefix(name, damaged.path) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		v.startReady(damaged.address, disks...)
+		time.Sleep(3 * time.Second)
+		for _, id := range v.ids {
+			v.expect(http.StatusAccepted, http.MethodDelete, v.listReplicaServers()[0], id, "")
+		}
+		v.waitUntil("the shards are erased", func() bool { return len(v.listShardFiles()) == 0 })
+	})
+}
+
+// Such a volume has no commit marks and, in format 1, a digest that two contents can share.
+func TestVolumeOfAnEarlyFormatIsEncodedAndReturnsToReplicas(t *testing.T) {
+	for _, format := range []version.Cluster{version.Cluster1, version.Cluster2} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			simulateWith(t, 1, threeServers, options{editMetadataConfig: enableEncoding}, func(c *cluster, _ []*server) {
+				early := newEarlyCluster(c, format)
+				c.migrates = true
+				c.startEarlyCluster(early.metadataDisks, early.volumeDisks)
+				c.finalizeMigration()
+				c.waitUntilReady(c.listServers()...)
+				id := early.unusedIDs[0]
+				v := &sealedVolume{cluster: c, ids: []string{early.savedID, id}, contents: map[string]string{
+					early.savedID: early.savedID, id: getMarker(id) + strings.Repeat("content ", 50_000),
+				}}
+				c.sendToAny(http.StatusCreated, http.MethodPut, id, v.contents[id])
+				for len(c.listServers()) < smallCodeServerCount {
+					c.startReady(c.newAddress(), newDisk())
+				}
+				c.sealImmediately(id)
+				v.waitUntilConverted()
+				require.Equal(c.t, format, v.getState().FormatVersion())
+				v.restartServers()
+				v.requireFiles()
+				time.Sleep(repairTime)
+				require.Zero(c.t, c.getStatus().DegradedVolumeCount+uint64(v.sumCounter("fetched_files")))
+
+				v.returnToReplicas()
+				require.Zero(c.t, v.sumCounter("displaced_files"))
+				v.requireFiles()
+			})
+		})
+	}
 }

@@ -222,7 +222,9 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if found, isEncoded := m.identifyEncodedCopy(ctx, stores[index], key, request.VerifiesContent); isEncoded {
+		if found, err := m.identifyEncodedCopy(ctx, stores[index], key, request.VerifiesContent); err != nil {
+			return nil, err // An empty digest would mean that the copy is lost.
+		} else if found != nil {
 			response.Digests[position] = found
 		} else if found, err := copies.Identify(scheme, stores[index], key); err == nil && (!needsRead || copies.IsIntact(stores[index], key)) {
 			response.Digests[position] = found

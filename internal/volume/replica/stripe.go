@@ -216,30 +216,28 @@ func (r *Replica) describeStripe(status *metaclient.ReplicaStatus, now time.Time
 	}
 }
 
-// identifyEncodedCopy is copies.Identify for a file in the stripe of an open index replica. With readsContent, it also reads that under any scheme.
-func (m *Manager) identifyEncodedCopy(ctx context.Context, store *storage.ReplicaStore, key uint32, readsContent bool) (content copystate.ContentID, isEncoded bool) {
+// identifyEncodedCopy is copies.Identify for a file in the stripe of an open index replica, and returns nil for
+// any other. With readsContent, it also reads the content under any scheme.
+func (m *Manager) identifyEncodedCopy(ctx context.Context, store *storage.ReplicaStore, key uint32, readsContent bool) (copystate.ContentID, error) {
 	r := m.Get(store.ID().Volume)
 	if r == nil || r.store != store {
-		return nil, false
+		return nil, nil
 	}
-	active, _ := r.LoadStripe(ctx) // Without a stripe, the caller finds no copy in the store.
+	active, err := r.LoadStripe(ctx)
 	if !active.HasKey(key) {
-		return nil, false
+		return nil, err
 	}
 	file, err := active.OpenFile(ctx, key, stripeclient.ForRepair, readsContent)
 	if err != nil {
-		return nil, true
+		return nil, err
 	}
 	defer file.Close()
 	if !readsContent && !r.digestScheme.IsWeak() {
-		return file.Info.Digest[:], true
+		return file.Info.Digest[:], nil
 	}
 	sum, err := file.ComputeSum(ctx)
-	switch {
-	case err != nil:
-		return nil, true
-	case r.digestScheme.IsWeak():
-		return slices.Concat(sum.Digest[:], sum.Keyed[:]), true
+	if r.digestScheme.IsWeak() {
+		return slices.Concat(sum.Digest[:], sum.Keyed[:]), err
 	}
-	return sum.Digest[:], true
+	return sum.Digest[:], err
 }

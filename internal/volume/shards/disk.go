@@ -51,7 +51,7 @@ type storedShard struct {
 	leaseEnd  time.Time
 }
 
-// origin is what a shard's descriptor says. It is immutable.
+// origin is what a shard's descriptor says or, if that is corrupt, a listing. The latter has no secret and no digest. It is immutable.
 type origin struct {
 	volume, stripeNumber uint32
 	secret, digest       []byte

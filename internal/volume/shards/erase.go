@@ -58,8 +58,11 @@ func (s *Service) listUnlistedShards(d *disk) map[shard.ID]*origin {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for id, stored := range d.shards {
-		if _, isAssigned := current.shardsByDisk[d.ID()][id]; stored.origin != nil && !isAssigned {
+		if assigned, isAssigned := current.shardsByDisk[d.ID()][id]; stored.origin != nil && !isAssigned {
 			unlisted[id] = stored.origin
+		} else if stored.origin == nil && stored.isCorrupt && isAssigned {
+			stored.origin = &origin{volume: assigned.volume, stripeNumber: assigned.stripeNumber, blockCount: maxBlockCount, recoveryCount: current.recoveryCount}
+			d.shards[id] = stored
 		} else if stored.origin != nil && stored.origin.recoveryCount != current.recoveryCount {
 			confirmed := *stored.origin
 			confirmed.recoveryCount, stored.origin = current.recoveryCount, &confirmed
@@ -104,11 +107,12 @@ func (s *Service) eraseShards(ctx context.Context, d *disk, unlisted map[shard.I
 
 // describeRemoval returns the evidence that follows from volume, which is nil if the metadata lacks it.
 func (s *Service) describeRemoval(d *disk, id shard.ID, found *origin, volume *protocol.Volume) retention.Evidence {
-	isOwnVolume := volume != nil && !volume.IsDropped() && bytes.Equal(volume.Secret, found.secret)
+	// Without a secret, only the log that had the stripe identifies the volume: a rebuild may have issued its id again.
+	isOwnLog := found.recoveryCount == s.config.Witness.GetRecoveryCount()
+	isOwnVolume := volume != nil && !volume.IsDropped() && (bytes.Equal(volume.Secret, found.secret) || found.secret == nil && isOwnLog)
 	hasMoved := stripeclient.GetID(volume.GetStripe()) == id.Stripe && !isMember(volume.GetStripe(), d, id)
 	return retention.Evidence{
-		// A drop has no secret, and a rebuild may have issued the id of the volume again.
-		IsDropped: volume.IsDropped() && found.recoveryCount == s.config.Witness.GetRecoveryCount(),
+		IsDropped: volume.IsDropped() && isOwnLog,
 		Shard: &retention.Shard{
 			IsRemoved: isOwnVolume && (volume.HasRemovedStripe(found.stripeNumber) || hasMoved),
 		},
