@@ -1,7 +1,7 @@
 # Faults that one seed in hundreds finds
 
 A campaign of about 450 seeds fails if one seed does, and every change reshuffles the seeds. At 0.2 to 0.5% of failing seeds, most campaigns failed.
-Each failure below was traced to its cause on the commit that showed it, and replayed there with the fix.
+Each failure below was traced to its cause on the commit that showed it. A fix usually changes the schedule, so a replay that passes proves little; the tests in the packages are the evidence.
 
 | Symptom | Cause | Fix |
 |---|---|---|
