@@ -122,8 +122,8 @@ func (c *contents) findUnknownRange(id uint32) *VolumeRange {
 func (s *State) ListEvidence(request *protocol.ListEvidenceRequest) *protocol.ListEvidenceResponse {
 	response, size := new(protocol.ListEvidenceResponse), 0
 	for id := max(request.FirstVolume, 1); id < s.NextVolumeID(); id++ {
-		if settings := s.ImportSettings(); settings.IsReserved(id) {
-			id = settings.EndReserved - 1
+		if _, end := s.ImportSettings().FindReservedRange(id); end != 0 {
+			id = end - 1
 			continue
 		}
 		if c := s.current.Load(); c.findUnknownRange(id) != nil && c.volumes.get(id) == nil {
