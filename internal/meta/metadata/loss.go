@@ -183,3 +183,13 @@ func (t transition) markUnknownVolumesLost() {
 	}
 	t.unknownVolumes.Store(&ranges)
 }
+
+// ListAddressesInService returns the addresses of those servers that have a disk which is neither missing nor fenced.
+func ListAddressesInService(servers []*Server) (addresses []string) {
+	for _, server := range servers {
+		if slices.ContainsFunc(server.Disks, func(disk Disk) bool { return !disk.Missing && disk.Admission < DiskFenced }) {
+			addresses = append(addresses, server.Location.Address)
+		}
+	}
+	return addresses
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/meta/imports"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -143,7 +144,7 @@ func (s *Server) serveRecordBackup(ctx context.Context, record *protocol.BackupR
 func (s *Server) proposeRefusable(ctx context.Context, command metadata.Body) error {
 	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
 	if refusal, isRefused := result.Value.(error); isRefused {
-		return convertImportError(refusal)
+		return imports.ConvertError(refusal)
 	}
 	return err
 }
@@ -176,7 +177,7 @@ func (s *Server) serveIssueRestoreToken(ctx context.Context, request *protocol.I
 	if volume := s.state.Volume(request.Volume); volume == nil || !volume.IsBeingRestored() {
 		return nil, rpc.Errorf(rpc.Sealed, "volume %d is not being restored", request.Volume)
 	}
-	token := s.environment.Auth.IssueBatchToken(request.Volume, request.FirstKey, fileid.MaxBatchCount, time.Now().Add(importTokenLifetime))
+	token := s.environment.Auth.IssueBatchToken(request.Volume, request.FirstKey, fileid.MaxBatchCount, time.Now().Add(imports.TokenLifetime))
 	return &protocol.IssueUploadTokenResponse{Token: token}, nil
 }
 

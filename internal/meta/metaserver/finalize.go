@@ -49,7 +49,7 @@ func (s *Server) raiseClusterVersion(ctx context.Context, servers []*metadata.Se
 	if err := s.checkNodeVersions(ctx, servers); err != nil {
 		return err
 	}
-	command.SuspendsCutovers = s.mustSuspendCutovers(ctx)
+	command.SuspendsCutovers = s.imports.MustSuspendCutovers(ctx)
 	// No earlier release can read a log with the command, so a refusal must precede it.
 	if err := s.catchUp(ctx); err != nil {
 		return err

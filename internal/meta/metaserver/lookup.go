@@ -87,7 +87,7 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 	volume, err := r.getVolume(ctx, l.Volume)
 	switch {
 	case rpc.CodeOf(err) == rpc.NotFound && r.server.state.ImportSettings().IsReserved(l.Volume):
-		return r.finishImportLookup(ctx, l)
+		return r.server.imports.LookUp(ctx, importRead{r}, l.ID, l.isFile)
 	case l.IsNeedle && (err == nil || errors.Is(err, metadata.ErrVolumeDropped)):
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", l.NewNeedleError())
 	case err != nil && !errors.Is(err, metadata.ErrVolumeDropped):

@@ -160,3 +160,12 @@ func (r linearizableRead) waitForEarlierDeletes(ctx context.Context, files ...ui
 	}
 	return second.waitForSlots(ctx, second.round.ListConflictSlots(files...))
 }
+
+// catchUpConfirmed waits until the local state has every command that was acknowledged before the call, in a confirmed history.
+func (s *Server) catchUpConfirmed(ctx context.Context) error {
+	read, err := s.runClientRound(ctx)
+	if err != nil {
+		return err
+	}
+	return read.waitForAll(ctx)
+}

@@ -26,7 +26,7 @@ func (s *Server) checkReturnedDisks(ctx context.Context, servers []*metadata.Ser
 	if s.log.History().GetPosition().GetRecoveryCount() == 0 {
 		return nil
 	}
-	failures := checkNodes(ctx, listAddressesInService(servers), func(ctx context.Context, address string) error {
+	failures := checkNodes(ctx, metadata.ListAddressesInService(servers), func(ctx context.Context, address string) error {
 		switch _, err := check.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty)); {
 		case err == nil:
 			return nil
@@ -41,15 +41,6 @@ func (s *Server) checkReturnedDisks(ctx context.Context, servers []*metadata.Ser
 	}
 	return rpc.Errorf(rpc.Conflict, "nothing was changed, since %d servers may have deletes that the metadata lacks:\n%v",
 		len(failures), errors.Join(failures[:min(len(failures), maxListedNodeCount)]...))
-}
-
-func listAddressesInService(servers []*metadata.Server) (addresses []string) {
-	for _, server := range servers {
-		if slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing && disk.Admission < metadata.DiskFenced }) {
-			addresses = append(addresses, server.Location.Address)
-		}
-	}
-	return addresses
 }
 
 // checkNodes calls check for all addresses at once, and returns its errors.

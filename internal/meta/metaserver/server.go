@@ -21,6 +21,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 	"github.com/mosaic-lens/smalti/internal/meta/controller"
+	"github.com/mosaic-lens/smalti/internal/meta/imports"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver/changefeed"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver/keypool"
@@ -48,15 +49,14 @@ type Server struct {
 	clock        *clock.Quorum
 	recovery     *recovery.Service
 	confirmation *confirmation.Service
+	imports      *imports.Service
 
-	heartbeats     *heartbeatQueue
-	isSettling     atomic.Bool
-	reports        reportSchedule
-	refusals       refusalTable
-	assignLimiter  *admission.AssignLimiter
-	bulkReads      chan struct{}
-	importHedger   rpc.Hedger
-	missedCutovers missedCutoverCheck
+	heartbeats    *heartbeatQueue
+	isSettling    atomic.Bool
+	reports       reportSchedule
+	refusals      refusalTable
+	assignLimiter *admission.AssignLimiter
+	bulkReads     chan struct{}
 }
 
 var _ node.Service = (*Server)(nil)
@@ -108,6 +108,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
+	s.imports = s.newImportService()
 	s.registerMetrics()
 	s.registerProcedures()
 	return s, nil
@@ -124,7 +125,8 @@ func (s *Server) takesUploads(server uint32) bool {
 
 func (s *Server) registerProcedures() {
 	server := s.environment.RPC
-	s.registerImportProcedures(server)
+	s.imports.RegisterProcedures(server)
+	protocol.DeletePartFiles.Handle(server, s.serveDelete)
 	s.registerLossProcedures(server)
 	s.registerPeerReadProcedures(server)
 	s.registerCollectionProcedures(server)

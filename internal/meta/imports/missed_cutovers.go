@@ -1,4 +1,4 @@
-package metaserver
+package imports
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -35,18 +36,18 @@ type missedCutoverRound struct {
 }
 
 // mayFollowMissedCutover is false from cluster version 4 on.
-func (s *Server) mayFollowMissedCutover(source uint32) bool {
-	return s.state.CheckFinalized() != nil && s.log.History().GetPosition().GetRecoveryCount() > 0 && s.state.HasCutoverAfterUnknownVolumes(source)
+func (s *Service) mayFollowMissedCutover(source uint32) bool {
+	return s.config.State.CheckFinalized() != nil && s.config.Log.History().GetPosition().GetRecoveryCount() > 0 && s.config.State.HasCutoverAfterUnknownVolumes(source)
 }
 
-// mustSuspendCutovers returns RaiseVersion.SuspendsCutovers.
-func (s *Server) mustSuspendCutovers(ctx context.Context) bool {
-	return slices.ContainsFunc(s.state.ListImportSources(0, math.MaxInt), s.mayFollowMissedCutover) &&
-		s.checkReturnedDisks(ctx, s.state.Servers(), protocol.CheckMissedImports) != nil
+// MustSuspendCutovers returns RaiseVersion.SuspendsCutovers.
+func (s *Service) MustSuspendCutovers(ctx context.Context) bool {
+	return slices.ContainsFunc(s.config.State.ListImportSources(0, math.MaxInt), s.mayFollowMissedCutover) &&
+		s.config.CheckReturnedDisks(ctx) != nil
 }
 
 // isCutoverInDoubt reports whether the map of source must not be served before the finalize.
-func (s *Server) isCutoverInDoubt(ctx context.Context, source uint32) bool {
+func (s *Service) isCutoverInDoubt(ctx context.Context, source uint32) bool {
 	if !s.mayFollowMissedCutover(source) {
 		return false
 	}
@@ -62,18 +63,21 @@ func (s *Server) isCutoverInDoubt(ctx context.Context, source uint32) bool {
 }
 
 // askForMissedCutovers reports whether a server has such deletes, or enough for a delete quorum have never answered this process.
-func (s *Server) askForMissedCutovers(ctx context.Context) bool {
+func (s *Service) askForMissedCutovers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Ping)
 	defer cancel()
-	addresses, answers := listAddressesInService(s.state.Servers()), &s.missedCutovers.isClear
-	checkNodes(ctx, addresses, func(ctx context.Context, address string) error {
-		_, err := protocol.CheckMissedImports.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty))
-		// Release 0.3.0 lacks the procedure, and tries to repeat the deletes itself.
-		if code := rpc.CodeOf(err); err == nil || code == rpc.Unimplemented || code == rpc.Conflict {
-			answers.Store(address, code != rpc.Conflict)
-		}
-		return nil
-	})
+	addresses, answers := metadata.ListAddressesInService(s.config.State.Servers()), &s.missedCutovers.isClear
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() {
+			_, err := protocol.CheckMissedImports.Call(ctx, s.config.Peers.Client(address), new(protocol.Empty))
+			// Release 0.3.0 lacks the procedure, and tries to repeat the deletes itself.
+			if code := rpc.CodeOf(err); err == nil || code == rpc.Unimplemented || code == rpc.Conflict {
+				answers.Store(address, code != rpc.Conflict)
+			}
+		})
+	}
+	calls.Wait()
 	silentCount := 0
 	for _, address := range addresses {
 		if isClear, hasAnswered := answers.Load(address); !hasAnswered {
