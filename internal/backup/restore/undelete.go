@@ -84,22 +84,13 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 		u.Counters.VolumeCount.Add(1)
 		group.Go(func() error {
 			defer u.Counters.DoneVolumeCount.Add(1)
-			return u.recordDamage(summary.Volume, u.undeleteVolume(groupCtx, summary))
+			return recordDamage(&u.failures, summary.Volume, u.undeleteVolume(groupCtx, summary))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return cmp.Or(u.undeleteObjects(ctx), u.failures.Join("are damaged, so some of their files were not saved"))
-}
-
-// recordDamage returns every other error.
-func (u *undelete) recordDamage(volume uint32, err error) error {
-	if errors.Is(err, repository.ErrDamaged) {
-		u.failures.Add(volume, err)
-		return nil
-	}
-	return err
 }
 
 // listDeletedKeys returns the stored files of volume that were deleted after u.Since, or may have been.
@@ -151,7 +142,7 @@ func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.Volum
 					}
 					return ctx.Err()
 				})
-				return u.recordDamage(summary.Volume, cmp.Or(uploads.Wait(), err))
+				return recordDamage(&u.failures, summary.Volume, cmp.Or(uploads.Wait(), err))
 			})
 		}
 	}

@@ -69,7 +69,7 @@ func (u *undelete) undeleteObjects(ctx context.Context) error {
 func (o *objectUndelete) undeletePoint(ctx context.Context, point *repository.IndexPoint) error {
 	snapshot, err := indexcopy.OpenSnapshot(ctx, o.Repository, o.Manifest.Index, point)
 	if err != nil {
-		return o.recordDamage(0, err)
+		return recordDamage(&o.failures, 0, err)
 	}
 	defer snapshot.Close()
 	group, ctx := errgroup.WithContext(ctx)
@@ -98,7 +98,7 @@ func (o *objectUndelete) saveObject(ctx context.Context, bucketID uint64, object
 	case errors.Is(err, errFileErased):
 		return nil // Its retention has ended.
 	case err != nil:
-		return o.recordDamage(0, fmt.Errorf("save %q again: %w", object.Bucket.Name+"/"+object.Name, err))
+		return recordDamage(&o.failures, 0, fmt.Errorf("save %q again: %w", object.Bucket.Name+"/"+object.Name, err))
 	case !isWritten:
 		return nil
 	}

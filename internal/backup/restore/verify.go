@@ -40,24 +40,24 @@ func Verify(ctx context.Context, source Source, ids *protocol.VolumeIDRange) err
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * v.SegmentConcurrency)
 	for _, summary := range summaries {
-		group.Go(func() error { return v.recordDamage(summary.Volume, v.verifyVolume(groupCtx, summary)) })
+		group.Go(func() error { return recordDamage(&v.failures, summary.Volume, v.verifyVolume(groupCtx, summary)) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	if ids.First == 1 {
 		hasAllFiles := len(summaries) == len(v.Manifest.Volumes) && v.failures.Join("") == nil
-		if err := v.recordDamage(0, v.verifyIndex(ctx, hasAllFiles)); err != nil {
+		if err := recordDamage(&v.failures, 0, v.verifyIndex(ctx, hasAllFiles)); err != nil {
 			return err
 		}
 	}
 	return v.failures.Join(`are damaged; 0 stands for the name index; name them in "smalti backup --repair" to copy them again`)
 }
 
-// recordDamage returns every other error.
-func (v *verification) recordDamage(volume uint32, err error) error {
+// recordDamage adds err to failures if it is repository.ErrDamaged, and returns every other error.
+func recordDamage(failures *clusterclient.VolumeFailures, volume uint32, err error) error {
 	if errors.Is(err, repository.ErrDamaged) {
-		v.failures.Add(volume, err)
+		failures.Add(volume, err)
 		return nil
 	}
 	return err
@@ -83,7 +83,7 @@ func (v *verification) verifyVolume(ctx context.Context, summary *repository.Vol
 		startInSlot(ctx, group, v.segmentSlots, func() error {
 			v.Counters.FileCount.Add(int64(segment.Manifest.Keys().Count()))
 			v.Counters.ByteCount.Add(segment.Manifest.Length())
-			return v.recordDamage(summary.Volume, v.Repository.VerifySegment(ctx, segment))
+			return recordDamage(&v.failures, summary.Volume, v.Repository.VerifySegment(ctx, segment))
 		})
 	}
 	return group.Wait()
