@@ -26,7 +26,14 @@ var _ = register(&rarePaths, finishedRestore)
 // restoreLastBackup follows the end of the seed's cluster. It omits backups with a name index, which a restore rebuilds on a real disk.
 func (source *simulation) restoreLastBackup() {
 	backup := source.backups.checked
-	if backup == nil || backup.hasIndex || len(backup.files) == 0 || source.hasFailed {
+	if backup == nil || backup.hasIndex || source.hasFailed {
+		return
+	}
+	// The restored cluster forwards reads to the same SeaweedFS, in which deletes have continued since the backup.
+	backup.files = slices.DeleteFunc(backup.files, func(f backedUpFile) bool {
+		return f.isImported && f.content != nil && f.mayBeDeleted && source.old.storedFiles[f.fileKey] == nil
+	})
+	if len(backup.files) == 0 {
 		return
 	}
 	s := &simulation{t: source.t, seed: source.seed, random: source.random, trace: source.trace, cluster: cluster{firstVolumeID: 1 << 24}}
