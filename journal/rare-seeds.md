@@ -18,3 +18,9 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 - The wrong totals looked like an effect of `overwriteIndexEntry`, but a test of that path passed without the fix. Only an interrupted checkpoint reproduced them.
 - The report of the empty voter alone changed nothing: the scheduler removed a shadowed source at the seal, since it waited only for available replicas.
 - The first record of the initial voters had each disk note its own replica. Within 500 seeds, a voter that had been down since the volume's creation had no record, and counted as absent although its disk was there.
+
+## Not fixed in the system
+
+A volume was created on demand, gave out ids, and was lost with the metadata 0.6 s later, before any disk had recorded it. After a rebuild with every disk, its unused ids got 503 until a declaration of loss, which the simulated operator refused to make.
+A 404 would rest on an absence: the same disks result if the volume's three disks are unmounted. Assigning only from volumes that a replica has reported would remove the state, but delay the first upload of each collection by a heartbeat.
+The 503 names its command, so the operator may now declare the loss, if no catalog has the volume and no upload to the id was acknowledged. That waives no check of any answer.

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 )
 
 // A waiver is refused without it. Afterwards the lost disks may turn up. They must then be refused.
 var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin (recover --declare-loss|accept-loss)`), priority: 40, apply: func(s *simulation, _ [][]string) error {
-	if s.round.appliedRemedies["declare the loss"] || !s.hasLostVolumeDisk() && !s.hasReservedIDs() {
+	if s.round.appliedRemedies["declare the loss"] || !s.hasLostVolumeDisk() && !s.hasReservedIDs() && !s.hasUnrecordedVolume() {
 		return errNotApplicable
 	}
 	volumes, err := s.listVolumes()
@@ -36,7 +39,7 @@ var _ = register(&remedies, remedy{name: "empty the lost disks", pattern: regexp
 	return nil
 }})
 
-// hasLostVolumeDisk includes earlier rounds. A cluster with every disk needs a declaration only for an import.
+// hasLostVolumeDisk includes earlier rounds. A cluster with every disk needs a declaration only for an import, or an unrecorded volume.
 func (s *simulation) hasLostVolumeDisk() bool {
 	return len(s.round.lostServers) > 0 || slices.ContainsFunc(s.listMachines(volumeRole), func(m *machine) bool {
 		return slices.ContainsFunc(m.disks, func(d *disk) bool { return d.wipeCount > 0 })
@@ -47,4 +50,19 @@ func (s *simulation) hasLostVolumeDisk() bool {
 func (s *simulation) hasReservedIDs() bool {
 	listing, _ := callMetadata(s, protocol.ListImports, new(protocol.ListImportsRequest))
 	return s.old != nil || listing.GetSettings().GetEndReserved() != 0
+}
+
+// hasUnrecordedVolume reports whether the metadata was lost after an assign, and before any disk had learned of the id's volume.
+// The disks then equal those of a cluster in which three further disks have that volume, so only a declaration can end its 503.
+func (s *simulation) hasUnrecordedVolume() bool {
+	volumes, err := s.listVolumes()
+	unrecorded := filterElements(s.files, func(f *file) bool {
+		return !f.isImported && f.savedRound == nil && !slices.ContainsFunc(volumes, func(volume *protocol.VolumeDetail) bool { return volume.Id == f.volume })
+	})
+	for _, d := range listDisks(s.listMachines(volumeRole)) {
+		if opened, _, err := catalog.Open(diskguard.New(d.copyDevice(vfs.KeepUnsynced), "/data"), "/data"); err == nil {
+			unrecorded = filterElements(unrecorded, func(f *file) bool { return !opened.HasVolume(f.volume) })
+		}
+	}
+	return err == nil && len(unrecorded) > 0
 }
