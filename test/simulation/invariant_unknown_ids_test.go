@@ -18,7 +18,7 @@ var _ = register(&invariants, invariant{name: "Unknown ids can be deleted", chec
 	for _, listed := range listing.GetVolumes() {
 		for index, key := range listed.Keys {
 			id := fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}
-			if _, isKnown := s.filesByKey[fileKey{id.Volume, id.Key()}]; !isKnown {
+			if _, isKnown := s.filesByKey[fileKey{id.Volume, id.Key()}]; !isKnown && s.giveUpClassFile(id) {
 				s.logf("deleting %s, which has no holder", id)
 				s.callGoClient(new(answer), http.StatusAccepted, func(ctx context.Context) error { return s.goClient.Delete(ctx, id.String()) })
 			}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -118,7 +119,19 @@ var _ = register(&invariants, invariant{name: "Expired", checkConverged: func(s 
 }})
 
 func (s *simulation) hasAcceptedLoss() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(s.round.appliedRemedies)), func(name string) bool { return strings.Contains(name, "loss") })
+	return s.round.mayHaveLostRequests() &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(s.round.appliedRemedies)), func(name string) bool { return strings.Contains(name, "loss") })
+}
+
+// giveUpClassFile reports whether the operator may delete id, which has no holder. A saved classFile needs the loss of two servers.
+func (s *simulation) giveUpClassFile(id fileid.ID) bool {
+	for _, f := range s.collections.files {
+		if parsed, _ := fileid.Parse(f.id); parsed.Volume == id.Volume && parsed.Key() == id.Key() {
+			f.mayBeLost = f.mayBeLost || s.round.mayHaveLostRequests()
+			return f.mayBeLost
+		}
+	}
+	return true
 }
 
 func (f *classFile) isOverdue(now time.Duration) bool {
