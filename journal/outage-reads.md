@@ -50,7 +50,7 @@ The whole-system simulation found the removal of the intent in 9 of 14 seeds, an
 
 ## Cost
 
-Five metadata nodes and four volume servers with two threads each, data in memory, 4 KiB files, 12 s in an open loop. The machine has 32 cores and had a load average of 53 to 78, so only large differences count.
+Five metadata nodes and four volume servers with two threads each, data in memory, 4 KiB files, 12 s in an open loop. The machine has 32 cores and had a load average of 36 to 78, so only large differences count.
 The values are microseconds of CPU time for each operation, at all volume servers together, in three alternating runs.
 
 | | Before | After |

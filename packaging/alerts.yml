@@ -81,6 +81,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} volumes refuse reads until two replicas confirm them", runbook: Volumes wait for absent disks}
+      - alert: SmaltiDeletesWait
+        expr: min(smalti_metadata_awaited_addresses and smalti_log_has_quorum == 1) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Volumes refuse deletes, and wait for {{ $value }} former addresses", runbook: Deletes wait for former servers}
       - alert: SmaltiLastCopy
         expr: min(smalti_cluster_one_copy_volumes and smalti_log_has_quorum == 1) > 0
         for: 1m

@@ -40,12 +40,17 @@ func TestRestoreWithTheFirstReleaseIsRefused(t *testing.T) {
 		setBinary(previous, false, node)
 	}
 	cluster.Restart(c.MetadataNodes...)
+	for _, server := range c.VolumeServers { // All replicas together may serve the file without the log.
+		status, body := cluster.SendRequest(http.MethodGet, server.URL("/"+file.ID), nil, "")
+		require.True(t, status == http.StatusServiceUnavailable || status == http.StatusOK && body == "saved", "%d %s", status, body)
+	}
+	cluster.Kill(c.VolumeServers[0])
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	_, err = clients[1].Stat(ctx, file.ID)
 	require.Error(t, err)
 	require.NotErrorIs(t, err, client.ErrNotFound)
-	for _, server := range c.VolumeServers {
+	for _, server := range c.VolumeServers[1:] {
 		status, body := cluster.SendRequest(http.MethodGet, server.URL("/"+file.ID), nil, "")
 		require.Equal(t, http.StatusServiceUnavailable, status, body)
 	}

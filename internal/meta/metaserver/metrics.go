@@ -32,6 +32,9 @@ func (s *Server) registerMetrics() {
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_metadata_awaited_addresses", Help: "Former addresses of the volumes that refuse deletes until a server runs at one, or an operator confirms that they have stopped.",
+	}, func() float64 { return float64(len(s.ListAwaitedAddresses())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_metadata_unsettled_volumes", Help: "Volumes whose replicas have changed, and none of whose former servers has confirmed that.",
 	}, func() float64 { return float64(s.state.CountUnsettledVolumes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

@@ -61,6 +61,15 @@ tests:
       - {expr: *firing, eval_time: 9m}
       - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="SmaltiVolumesUnconfirmed"}', value: 1}]}
 
+  - name: all replicas of a volume change their addresses
+    interval: 1m
+    input_series:
+      - *majority
+      - {series: 'smalti_metadata_awaited_addresses{instance="m1"}', values: 0+0x9 3+0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m}
+      - {expr: *firing, eval_time: 17m, exp_samples: [{labels: '{alertname="SmaltiDeletesWait"}', value: 1}]}
+
   - name: volumes lose their copies one after another
     interval: 1m
     input_series:
