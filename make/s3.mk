@@ -1,5 +1,5 @@
 .PHONY: test-s3-clients
-test-s3-clients: ## Run S3 clients over HTTP and HTTPS (needs python3 with boto3, aws, rclone, restic, s5cmd, ffmpeg, Node.js and npm)
+test-s3-clients: ## Run S3 and tus clients over HTTP and HTTPS (needs python3 with boto3, aws, rclone, restic, s5cmd, ffmpeg, Node.js and npm)
 	cd test/s3/programs && npm install --ignore-scripts --no-package-lock --no-audit --no-fund --loglevel=error
 	go test -count=1 -v -tags programs -run TestClients ./test/s3
 

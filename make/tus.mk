@@ -5,3 +5,8 @@ test-tus: ## Interrupt a tus upload of 500 MB three times, and wait until no par
 .PHONY: fuzz-tus
 fuzz-tus: ## Fuzz the parser of a tus creation, for FUZZ_TIME
 	go test ./internal/api/tus -run '^$$' -fuzz FuzzCreation -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s
+
+.PHONY: test-tus-browser
+test-tus-browser: ## Resume a tus upload in Chromium, from another origin (needs npm and chromium)
+	cd test/tus/browser && npm install --ignore-scripts --no-package-lock --no-audit --no-fund --loglevel=error
+	go test -count=1 -tags browser -run TestBrowser ./test/tus

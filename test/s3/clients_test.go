@@ -21,15 +21,16 @@ import (
 // clientTest is the environment of one client on one endpoint.
 type clientTest struct {
 	*testing.T
-	cluster                  *cluster.Cluster
-	endpoint, caFile, bucket string
+	cluster                              *cluster.Cluster
+	endpoint, gatewayURL, caFile, bucket string
 	// sourceDirectory has files to upload. outputDirectory is empty.
 	sourceDirectory, outputDirectory, homeDirectory string
 }
 
 var clientTests = map[string]func(clientTest){
-	"boto3":      func(t clientTest) { t.runProgram("python3", "programs/sdk.py", t.bucket) },
-	"javascript": func(t clientTest) { t.runProgram("node", "programs/sdk.js", t.bucket) },
+	"boto3":         func(t clientTest) { t.runProgram("python3", "programs/sdk.py", t.bucket) },
+	"javascript":    func(t clientTest) { t.runProgram("node", "programs/sdk.js", t.bucket) },
+	"tus-js-client": func(t clientTest) { t.runProgram("node", "programs/tus.js", t.gatewayURL) },
 	"go": func(t clientTest) {
 		program := filepath.Join(t.outputDirectory, "gosdk")
 		output, err := exec.Command("go", "test", "-C", "programs/gosdk", "-c", "-o", program).CombinedOutput()
@@ -141,7 +142,7 @@ func TestClients(t *testing.T) {
 				t.Parallel()
 				test(clientTest{
 					T: t, cluster: c, endpoint: scheme + "://" + c.Gateways[index].S3Address, caFile: caFile, bucket: name + "-" + scheme,
-					sourceDirectory: sourceDirectory, outputDirectory: t.TempDir(), homeDirectory: t.TempDir(),
+					gatewayURL: scheme + "://" + c.Gateways[index].Address, sourceDirectory: sourceDirectory, outputDirectory: t.TempDir(), homeDirectory: t.TempDir(),
 				})
 			})
 		}

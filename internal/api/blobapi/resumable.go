@@ -54,7 +54,7 @@ func checkMarkers(fields map[string][]string, markers map[string]*regexp.Regexp)
 		for _, value := range values {
 			if pattern := markers[name]; pattern != nil && pattern.MatchString(strings.TrimSpace(value)) {
 				return rpc.Errorf(rpc.InvalidArgument, "%s=%.32q belongs to a resumable upload protocol, which this URL does not support; "+
-					"nothing was saved: send the whole file in one PUT or POST", name, value)
+					"nothing was saved: send the whole file in one PUT or POST, or use tus at /files/ of a gateway", name, value)
 			}
 		}
 	}
