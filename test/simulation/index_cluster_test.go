@@ -14,6 +14,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/gateway"
+	"github.com/mosaic-lens/smalti/internal/api/tus"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
@@ -47,7 +48,7 @@ var indexLimits = indexnode.Limits{
 	JournalBytes: 16 << 10, SegmentBytes: 4 << 10, MemtableBytes: 64 << 10, CacheBytes: 1 << 20, PageBytes: 512, ArchiveJournalBytes: 512 << 10,
 }
 
-var indexSettings = &schema.Settings{LeaseDurationMs: 10_000, GarbageDelayMs: 8000, PartRetentionMs: 8000}
+var indexSettings = &schema.Settings{LeaseDurationMs: 10_000, GarbageDelayMs: 8000, PartRetentionMs: 8000, ResumableExpiryMs: 15_000}
 
 // nameIndex is the part of a cluster that serves S3.
 type nameIndex struct {
@@ -57,6 +58,8 @@ type nameIndex struct {
 	prefixCount int
 	// contentsByETag has every content that was sent.
 	contentsByETag map[string]*content
+	// lastUpload is the latest tus upload that may still exist.
+	lastUpload *resumableUpload
 	// hasUnauditedRestore permits the next audit to find damaged objects and orphans.
 	hasUnauditedRestore bool
 	// mayHaveLostFiles is set once two volume servers were lost together.
@@ -126,10 +129,14 @@ func (s *simulation) newIndexConfig(nodeIndex int, system vfs.FS, directory stri
 	}
 }
 
-// s3Gateway serves S3 on the only port of its machine.
+// s3Gateway serves S3 and tus on the only port of its machine.
 type s3Gateway struct{ *gateway.S3Server }
 
 func (g s3Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if tus.HasPath(r.URL.Path) {
+		g.Server.ServeHTTP(w, r)
+		return
+	}
 	r.URL, _ = url.ParseRequestURI(r.RequestURI) // The node has parsed it, and then cleaned the path.
 	g.GetSecondaryAPI().ServeHTTP(w, r)
 }
