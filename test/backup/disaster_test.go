@@ -165,6 +165,10 @@ func (d *disaster) restoreUnderFaults(restored *site, arguments ...string) {
 	}
 	require.True(t, restored.killWhen(hasFiles, append(arguments, "--concurrency=1")...))
 	restored.requireFailure(1, "has not finished", "backup", t.TempDir())
+	cluster.WaitUntil(t, waitTimeout, "the status names the restore, and no waiver", func() bool {
+		status := string(restored.RunCommand("status"))
+		return strings.Contains(status, "has not restored yet") && !strings.Contains(status, "accept-loss")
+	})
 	cluster.Restart(slices.Concat(restored.MetadataNodes, restored.VolumeServers)...)
 	cluster.Kill(restored.VolumeServers[1])
 	result := restored.runForSummary(arguments...)

@@ -133,6 +133,9 @@ func (s *Server) serveExportVolume(ctx context.Context, request *protocol.Export
 	return export, err
 }
 
+// IsRestoring implements statuspage.MetadataService.
+func (s *Server) IsRestoring() bool { return s.state.IsRestoring() }
+
 func (s *Server) serveRecordBackup(ctx context.Context, record *protocol.BackupRecord) (*protocol.Empty, error) {
 	if err := s.catchUpFinalized(ctx); err != nil {
 		return nil, err

@@ -48,6 +48,9 @@ func (o *Overview) assess(probeResults []error) {
 		if volumeCount := len(o.WaitingVolumes[readstate.Unconfirmed.String()]); volumeCount > 0 && o.Reads.Level != LevelFailing {
 			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/confirmation.md", volumeCount)
 		}
+		if o.isRestoring && o.Reads.Level != LevelFailing {
+			o.Reads = newVerdict(LevelFailing, `refused for the files that "smalti restore" has not restored yet; if it has stopped, run it again`)
+		}
 	case isReady:
 		unknown := newVerdict(LevelUnknown, "unknown: %s has just caught up, and waits for the volume servers' heartbeats", o.Address)
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown

@@ -44,6 +44,8 @@ type Overview struct {
 	isEvidenceStale bool
 	// isUnconfirmed is set while the node waits for registered volume servers to confirm its history.
 	isUnconfirmed bool
+	// isRestoring is set until "smalti restore" has finished, whether it runs or not.
+	isRestoring bool
 }
 
 // Question is a Verdict with its subject.

@@ -55,7 +55,11 @@ func (o *Overview) findProblems() []string {
 	problems.add(o.isUnconfirmed, "Unconfirmed history: too few volume servers have answered since the metadata nodes last had no majority; "+
 		`start the absent nodes, or run "smalti admin drain --no-wait" for the lost servers`)
 	if o.IsCurrent {
-		problems.addWaitingVolumes(o.WaitingVolumes)
+		waiting := maps.Clone(o.WaitingVolumes)
+		if o.isRestoring {
+			delete(waiting, readstate.Incomplete.String()) // The restore completes them, and a waiver would give their files up.
+		}
+		problems.addWaitingVolumes(waiting)
 		addEach(&problems, "Former addresses of volumes whose deletes get 503 (start a server at one, or see "+protocol.ConfirmStoppedCommand+")",
 			o.AwaitedAddresses, func(address string) (string, bool) { return address, true })
 	}

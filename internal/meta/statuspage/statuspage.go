@@ -42,6 +42,7 @@ type MetadataService interface {
 	GetClusterStatus() *protocol.ClusterStatus
 	ListRefusedServers() map[string]string
 	IsHistoryConfirmed() bool
+	IsRestoring() bool
 	ListWaitingVolumes() map[string][]uint32
 	ListAwaitedAddresses() []string
 	IsReachabilityKnown() bool
@@ -123,6 +124,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
 	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
 	overview.WaitingVolumes, overview.AwaitedAddresses = s.ListWaitingVolumes(), s.ListAwaitedAddresses()
+	overview.isRestoring = s.IsRestoring()
 	overview.assess(probeResults)
 	return overview
 }
