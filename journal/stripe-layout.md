@@ -3,7 +3,7 @@
 **Problem.** Three replicas turn 9 PB into 27 PB. Erasure coding needs one byte sequence for a volume, but its replicas differ: each has its own salt, order of
 records and garbage. It is also the one feature that erases intact replicas, and a Reed-Solomon decoder returns wrong bytes without an error if any input is wrong.
 
-This entry covers `internal/erasure` and `internal/disk/shardstore`. No command reaches them yet, so every figure is from memory or a model, and none from a disk.
+This entry covers `internal/erasure` and `internal/disk/shardstore`. Every figure in it is from memory or a model, and none from a disk.
 
 ## The image
 
