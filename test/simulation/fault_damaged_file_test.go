@@ -32,6 +32,9 @@ func (s *simulation) corruptFile(device *vfs.Memory, path string, offset int64) 
 	s.logf("corrupting %s at %d", path, offset)
 	handle, err := device.OpenFile(path, os.O_RDWR)
 	require.NoError(s.t, err)
-	_, err = handle.WriteAt([]byte("corruption"), offset)
+	size, err := handle.Size()
+	require.NoError(s.t, err)
+	damage := []byte("corruption")
+	_, err = handle.WriteAt(damage[:min(int64(len(damage)), size-offset)], offset) // A full disk cannot extend the file.
 	require.NoError(s.t, errors.Join(err, handle.Sync(), handle.Close()))
 }
