@@ -219,3 +219,24 @@ func TestIndexReplicasWithFullCatalogsAcknowledgeNoDelete(t *testing.T) {
 		v.expect(http.StatusServiceUnavailable, http.MethodDelete, v.listReplicaServers()[0], v.ids[0], "")
 	})
 }
+
+func TestRetiredFullReplicaRestoresTheFilesThatItsStripeHasLost(t *testing.T) {
+	simulateSealedVolume(t, smallCodeServerCount+1, func(v *sealedVolume) {
+		absent := v.listReplicaServers()[0]
+		disks := v.powerOff(absent)
+		require.NoError(v.t, v.drainServer(absent))
+		v.waitUntilConverted()
+		for _, s := range v.listShards()[:3] {
+			v.editFile(s.getDevice(), s.path, func(content []byte) []byte {
+				content[0]++
+				return content
+			})
+		}
+		v.expect(http.StatusServiceUnavailable, http.MethodGet, v.listReplicaServers()[0], v.ids[0], "")
+		v.startReady(absent.address, disks...)
+		time.Sleep(repairTime)
+		v.requireFiles()
+		require.LessOrEqual(v.t, v.sumCounter("fetched_files", v.listReplicaServers()[0]), len(v.ids))
+		require.Zero(v.t, v.sumCounter("displaced_files"))
+	})
+}

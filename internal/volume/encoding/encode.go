@@ -25,7 +25,7 @@ func (t *task) encodeStripe(ctx context.Context) error {
 	defer t.service.encoderSlot.Release(1)
 	t.Disk().Tasks().Begin()
 	defer t.Disk().Tasks().End()
-	live, release, err := t.listLiveKeys(ctx, !t.IsIndex())
+	live, release, err := t.listLiveKeys(ctx, t.Store().GetStats().FileCount > 0)
 	defer release()
 	if err != nil {
 		return err

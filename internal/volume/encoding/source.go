@@ -72,11 +72,11 @@ type ownCopy struct {
 
 // openCopy fails unless the copy is known to be the saved content. It charges the disks that it reads.
 func (t *task) openCopy(ctx context.Context, key uint32) (opened *ownCopy, err error) {
-	active, err := t.LoadStripe(ctx)
+	active, err := t.FindStripe(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	if active.HasKey(key) {
+	if active != nil {
 		opened, err = openEncodedCopy(ctx, active, key)
 	} else {
 		opened, err = t.openStoredCopy(ctx, key)

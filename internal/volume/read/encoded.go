@@ -23,8 +23,8 @@ func (r Reader) openInStripe(ctx context.Context, key uint32, mode stripeclient.
 	}
 	loadCtx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
-	active, err := r.LoadStripe(loadCtx)
-	if !active.HasKey(key) {
+	active, err := r.FindStripe(loadCtx, key)
+	if active == nil {
 		return nil, err
 	}
 	return active.OpenFile(ctx, key, mode, prefetchesContent)

@@ -3,6 +3,7 @@ package read
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,9 @@ import (
 const OfferInterval = 30 * time.Second
 
 const offerLifetime = 3 * OfferInterval
+
+// errOfferedForStripe is the cause of a repair that copies a file to the store of an index replica, unless its stripe supplies it.
+var errOfferedForStripe = fmt.Errorf("%w: a retired replica has found the file unreadable in the stripe", storage.ErrCorrupt)
 
 // offerSet has the offers of other servers.
 type offerSet struct {
@@ -60,6 +64,9 @@ func (s *Service) recordOffer(_ context.Context, offer *protocol.DisplacedCopyOf
 	set.offers[content] = copyOffer{strings.Clone(offer.Address), bytes.Clone(offer.Digest), now.Add(offerLifetime)}
 	if offer.IsCommitted {
 		set.offers[offeredContent{file: content.file}] = set.offers[content]
+		if r.IsIndex() { // Only the offer says that the stripe may be unable to supply the file.
+			r.RequestRepair(offer.Key, errOfferedForStripe)
+		}
 	}
 	return new(protocol.Empty), nil
 }

@@ -66,7 +66,11 @@ func (r Reader) OpenRemote(ctx context.Context, key uint32, record *protocol.Fil
 	response, err := r.readCopy(ctx, sources, request, timeouts.Request-timeouts.Ping, nil)
 	if err != nil && access != AccessInfo && !errors.Is(err, errNoAnswer) {
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
-		return r.OpenRemote(ctx, key, record, AccessInfo)
+		file, err := r.OpenRemote(ctx, key, record, AccessInfo)
+		if err == nil {
+			file.isBackground = request.Background
+		}
+		return file, err
 	}
 	// A holder with a commit mark has answered by itself. Equal copies without one may all be of a failed upload.
 	acceptsAgreement := request.Digest == nil && (len(record.Holders) == 0 || !r.HasMarks())

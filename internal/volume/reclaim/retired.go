@@ -106,17 +106,19 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 			s.offerUnheldCopies(d, store, states.Volume, unheld)
 			return err
 		}
+		if err := s.checkEncoding(d, store, states.Volume, live, &evidence.Retirement); err != nil {
+			return err
+		}
 		if !evidence.Retirement.HasEqualSuccessor {
 			if err := s.compareRetired(d, lastUnmatched, store, states.Volume, live); err != nil {
 				return err
 			}
 			evidence.Retirement.Compared = live
-		}
-		if states.Volume.HasIndexReplica() && live.Count() > 0 {
-			proof, err := s.manager.CheckEncoding(s.ctx, states.Volume)
-			if evidence.Retirement.Encoding = &proof; err != nil {
-				return fmt.Errorf("the replica is kept until every shard of the volume's stripe is intact: %w", err)
+			if err := s.checkEncoding(d, store, states.Volume, live, &evidence.Retirement); err != nil { // The comparison may have taken long.
+				return err
 			}
+		}
+		if proof := evidence.Retirement.Encoding; proof != nil {
 			s.config.Logger.Info("erasing a full replica of an encoded volume", "volume", states.Volume.Id, "replica", store.ID().Replica, "shard_count", proof.ShardCount)
 		}
 	}

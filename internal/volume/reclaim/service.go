@@ -23,6 +23,7 @@ type Service struct {
 	shards  *shards.Service
 	ctx     context.Context
 
+	stripeSearches stripeSearches
 	abandonedFiles prometheus.Counter
 }
 

@@ -37,7 +37,7 @@ func (r Repairer) RepairCorrupt(ctx context.Context, key uint32, throttle storag
 
 func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, throttle storage.Throttle) error {
 	r.WaitUntilLoaded(ctx) // Without the states, every copy is compared with a holder's.
-	keys, err := r.reportEncodedKeys(ctx, keys)
+	keys, err := r.reportEncodedKeys(ctx, keys, isCorrupt)
 	if err != nil || len(keys) == 0 {
 		return err
 	}

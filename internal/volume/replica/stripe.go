@@ -104,6 +104,28 @@ func (r *Replica) LoadStripe(ctx context.Context) (*stripeclient.Stripe, error) 
 	}
 }
 
+// FindStripe returns the stripe from which an index replica reads key, or nil. A copy in the store
+// takes precedence: it is that of a file which the stripe lacks, or which its shards could not supply.
+func (r *Replica) FindStripe(ctx context.Context, key uint32) (*stripeclient.Stripe, error) {
+	if !r.stripe.isIndex || r.HasStoredCopy(key) {
+		return nil, nil
+	}
+	active, err := r.LoadStripe(ctx)
+	if !active.HasKey(key) {
+		return nil, err
+	}
+	return active, nil
+}
+
+// HasStoredCopy does no I/O if the store is empty.
+func (r *Replica) HasStoredCopy(key uint32) bool {
+	if r.store.GetStats().FileCount == 0 {
+		return false
+	}
+	_, err := r.store.GetSize(key)
+	return err == nil
+}
+
 func (r *Replica) fetchStripe(ctx context.Context) (err error) {
 	placement, client, loaded := r.Volume().Stripe, r.manager.config.Stripes, new(loadedStripe)
 	if placement == nil {
@@ -223,8 +245,8 @@ func (m *Manager) identifyEncodedCopy(ctx context.Context, store *storage.Replic
 	if r == nil || r.store != store {
 		return nil, nil
 	}
-	active, err := r.LoadStripe(ctx)
-	if !active.HasKey(key) {
+	active, err := r.FindStripe(ctx, key)
+	if active == nil {
 		return nil, err
 	}
 	file, err := active.OpenFile(ctx, key, stripeclient.ForRepair, readsContent)
