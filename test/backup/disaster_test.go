@@ -38,15 +38,15 @@ func TestLostClusterIsRestoredFromADirectory(t *testing.T) {
 	(&disaster{t: t, location: t.TempDir(), scale: 1}).run()
 }
 
-func (d *disaster) startSite(arguments ...string) *site {
-	s := startSite(d.t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4, HasIndex: true, DiskSize: "8GiB"}, arguments...)
+func (d *disaster) startSite(volumeServerCount int, arguments ...string) *site {
+	s := startSite(d.t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: volumeServerCount, HasIndex: true, DiskSize: "8GiB"}, arguments...)
 	s.environment = d.environment
 	return s
 }
 
 func (d *disaster) run() {
 	t := d.t
-	d.source = d.startSite("--first-volume-id=100")
+	d.source = d.startSite(7, "--first-volume-id=100", "--encode-after=1s") // Seven servers permit RS(4,2).
 	d.fillSource()
 	d.backUpUnderFaults()
 	excluded := []*savedFile{d.files[len(d.files)-1], d.files[1]} // A native file, and an imported one.
@@ -55,7 +55,7 @@ func (d *disaster) run() {
 	cluster.Kill(slices.Concat(d.source.Nodes(), d.source.Gateways)...)
 	d.source.runCommand(0, "backup", "verify", d.location)
 
-	restored := d.startSite(restoreFlag)
+	restored := d.startSite(4, restoreFlag)
 	restored.requireFailure(2, "--accept-loss", "restore", d.location)
 	d.restoreUnderFaults(restored, "restore", d.location, "--accept-loss", "--exclude", writeLines(t, excluded[0].ID, excluded[1].ID))
 	restored.requireFiles(d.files)
@@ -93,6 +93,7 @@ func (d *disaster) fillSource() {
 	d.files = append(d.files, saveFiles(t, source.store.WithTTL(time.Hour), 3*d.scale, 100)...)
 	d.files = append(d.files, saveFiles(t, source.store, d.scale, 18<<20)...)
 	d.files = append(d.files, saveFiles(t, source.store, 25*d.scale, 0, 1, 40<<10, 300<<10)...)
+	source.encodeVolumesOf(d.files[20*d.scale], d.files[len(d.files)-1])
 	source.deleteFiles(d.files[0], d.files[20*d.scale])
 	d.objects = savedObjects{}
 	bucket := source.connectToS3(source)
@@ -126,6 +127,7 @@ func (d *disaster) backUpUnderFaults() {
 
 	source.deleteFiles(d.files[3], d.files[len(d.files)-3])
 	d.files = slices.Concat(d.files, source.importFiles(7, 1000, 3), saveFiles(t, source.store, 20*d.scale, 100, 200<<10))
+	source.encodeVolumesOf(d.files[len(d.files)-1]) // In most runs, the server that is killed below has a shard of it.
 	bucket.deleteObject(d.objects, "/photos/1")
 	bucket.putObject(d.objects, "/photos/2", 77)
 	victims := []*cluster.Node{source.MetadataNodes[1], source.VolumeServers[0], source.IndexNodes[0]}

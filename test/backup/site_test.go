@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,9 +22,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/s3client"
@@ -175,6 +178,23 @@ func (s *site) deleteFiles(files ...*savedFile) {
 		group.Go(func() error { return s.store.Delete(s.t.Context(), file.ID) })
 	}
 	require.NoError(s.t, group.Wait())
+}
+
+// encodeVolumesOf returns once the volumes of files have no full replica.
+func (s *site) encodeVolumesOf(files ...*savedFile) {
+	var volumes []string
+	for _, file := range files {
+		volume, _, _ := strings.Cut(file.ID, ",")
+		s.RunCommand("admin", "seal", volume, "--immediate")
+		volumes = append(volumes, volume)
+	}
+	for _, volume := range volumes {
+		cluster.WaitUntil(s.t, waitTimeout, "volume "+volume+" has only index replicas", func() bool {
+			listing := new(protocol.ListVolumeDetailsResponse)
+			require.NoError(s.t, protojson.Unmarshal(s.RunCommand("admin", "volumes", volume, "--json"), listing))
+			return !slices.ContainsFunc(listing.Volumes[0].Replicas, func(replica *protocol.ReplicaDetail) bool { return !replica.IsIndex })
+		})
+	}
 }
 
 func checkFile(ctx context.Context, store *client.Client, expected *savedFile) error {
