@@ -74,7 +74,7 @@ type LossPlan struct {
 	// Sorted by address and path.
 	Disks              []*AbsentDisk `protobuf:"bytes,1,rep,name=disks,proto3" json:"disks,omitempty"`
 	SurvivingDiskCount uint32        `protobuf:"varint,2,opt,name=surviving_disk_count,json=survivingDiskCount,proto3" json:"surviving_disk_count,omitempty"`
-	// The volumes that keep one replica, and those that keep none.
+	// The volumes that keep one replica, and those that keep neither a replica nor a shard.
 	SingleReplicaVolumes []uint32 `protobuf:"varint,3,rep,packed,name=single_replica_volumes,json=singleReplicaVolumes,proto3" json:"single_replica_volumes,omitempty"`
 	LostVolumes          []uint32 `protobuf:"varint,4,rep,packed,name=lost_volumes,json=lostVolumes,proto3" json:"lost_volumes,omitempty"`
 	// The volume ids that would get 404 instead of 503.
@@ -85,8 +85,10 @@ type LossPlan struct {
 	UnregisteredLocations []string `protobuf:"bytes,7,rep,name=unregistered_locations,json=unregisteredLocations,proto3" json:"unregistered_locations,omitempty"`
 	// The volumes, ascending, whose drop by release 0.2.0 only an absent disk may have recorded.
 	PossiblyDroppedVolumes []uint32 `protobuf:"varint,8,rep,packed,name=possibly_dropped_volumes,json=possiblyDroppedVolumes,proto3" json:"possibly_dropped_volumes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The encoded volumes that keep neither a full replica nor enough shards to decode their stripe.
+	UndecodableVolumes []uint32 `protobuf:"varint,70,rep,packed,name=undecodable_volumes,json=undecodableVolumes,proto3" json:"undecodable_volumes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LossPlan) Reset() {
@@ -175,6 +177,13 @@ func (x *LossPlan) GetPossiblyDroppedVolumes() []uint32 {
 	return nil
 }
 
+func (x *LossPlan) GetUndecodableVolumes() []uint32 {
+	if x != nil {
+		return x.UndecodableVolumes
+	}
+	return nil
+}
+
 // AbsentDisk is a disk that the metadata knows, and that is not in service.
 type AbsentDisk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +193,8 @@ type AbsentDisk struct {
 	Path         string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	ReplicaCount uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Its server may only be restarting, so the declaration is refused.
-	MayReturn     bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	MayReturn     bool   `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,70,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +262,13 @@ func (x *AbsentDisk) GetMayReturn() bool {
 		return x.MayReturn
 	}
 	return false
+}
+
+func (x *AbsentDisk) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 type ApplyLossRequest struct {
@@ -436,7 +453,7 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/protocol/loss.proto\x12\x0fsmalti.protocol\"8\n" +
 	"\x0fPlanLossRequest\x12%\n" +
-	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\x92\x03\n" +
+	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\xc3\x03\n" +
 	"\bLossPlan\x121\n" +
 	"\x05disks\x18\x01 \x03(\v2\x1b.smalti.protocol.AbsentDiskR\x05disks\x120\n" +
 	"\x14surviving_disk_count\x18\x02 \x01(\rR\x12survivingDiskCount\x124\n" +
@@ -445,7 +462,8 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\x14unknown_volume_count\x18\x05 \x01(\x04R\x12unknownVolumeCount\x12%\n" +
 	"\x0eraises_version\x18\x06 \x01(\bR\rraisesVersion\x125\n" +
 	"\x16unregistered_locations\x18\a \x03(\tR\x15unregisteredLocations\x128\n" +
-	"\x18possibly_dropped_volumes\x18\b \x03(\rR\x16possiblyDroppedVolumes\"\x92\x01\n" +
+	"\x18possibly_dropped_volumes\x18\b \x03(\rR\x16possiblyDroppedVolumes\x12/\n" +
+	"\x13undecodable_volumes\x18F \x03(\rR\x12undecodableVolumes\"\xb3\x01\n" +
 	"\n" +
 	"AbsentDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x18\n" +
@@ -453,7 +471,9 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x05 \x01(\bR\tmayReturn\"\x92\x01\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturn\x12\x1f\n" +
+	"\vshard_count\x18F \x01(\rR\n" +
+	"shardCount\"\x92\x01\n" +
 	"\x10ApplyLossRequest\x124\n" +
 	"\x04plan\x18\x01 \x01(\v2 .smalti.protocol.PlanLossRequestR\x04plan\x12%\n" +
 	"\x0eexpected_disks\x18\x02 \x03(\x06R\rexpectedDisks\x12!\n" +

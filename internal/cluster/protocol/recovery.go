@@ -17,6 +17,8 @@ var (
 	ListEvidence   = rpc.Declare[ListEvidenceRequest, ListEvidenceResponse](114, "ListEvidence", rpc.RoleNode)
 
 	ListStoredDigests = rpc.Declare[ListStoredDigestsRequest, ListStoredDigestsResponse](115, "ListStoredDigests", rpc.RoleNode)
+	// DescribeShard returns the volume and the manifest in the descriptor of a shard, also on a fenced disk.
+	DescribeShard = rpc.Declare[ShardLocator, Evidence](550, "DescribeShard", rpc.RoleNode)
 
 	// PlanRecovery changes nothing. ApplyRecovery goes to the same node.
 	PlanRecovery     = rpc.Declare[PlanRecoveryRequest, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)

@@ -712,6 +712,10 @@ type Evidence struct {
 	SavedKeys *KeySet `protobuf:"bytes,11,opt,name=saved_keys,json=savedKeys,proto3" json:"saved_keys,omitempty"`
 	// By replica id, the disks of the initial voters that the disk has seen, including removed ones.
 	InitialDisks map[uint32]uint64 `protobuf:"bytes,12,rep,name=initial_disks,json=initialDisks,proto3" json:"initial_disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The shards whose descriptor is readable. They are listed only if the request names the disk.
+	Shards []*StoredShard `protobuf:"bytes,70,rep,name=shards,proto3" json:"shards,omitempty"`
+	// That of an index replica, or of a shard in the response to DescribeShard.
+	Manifest *StripeManifest `protobuf:"bytes,71,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -814,6 +818,20 @@ func (x *Evidence) GetInitialDisks() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Evidence) GetShards() []*StoredShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Evidence) GetManifest() *StripeManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 func (x *Evidence) GetCommitted() []uint64 {
 	if x != nil {
 		return x.Committed
@@ -835,6 +853,128 @@ func (x *Evidence) GetPinnedDigests() []*PinnedDigest {
 	return nil
 }
 
+type StoredShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stripe        []byte                 `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredShard) Reset() {
+	*x = StoredShard{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredShard) ProtoMessage() {}
+
+func (x *StoredShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredShard.ProtoReflect.Descriptor instead.
+func (*StoredShard) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredShard) GetStripe() []byte {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *StoredShard) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// StripeManifest has what a rebuild needs of a ShardDescriptor.
+type StripeManifest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Stripe           []byte                 `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	DescriptorDigest []byte                 `protobuf:"bytes,2,opt,name=descriptor_digest,json=descriptorDigest,proto3" json:"descriptor_digest,omitempty"`
+	// A bitmap. Each of these files was saved, and may have been deleted since.
+	Keys          []uint64 `protobuf:"fixed64,3,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	ShardBytes    uint64   `protobuf:"varint,4,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeManifest) Reset() {
+	*x = StripeManifest{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeManifest) ProtoMessage() {}
+
+func (x *StripeManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeManifest.ProtoReflect.Descriptor instead.
+func (*StripeManifest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StripeManifest) GetStripe() []byte {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *StripeManifest) GetDescriptorDigest() []byte {
+	if x != nil {
+		return x.DescriptorDigest
+	}
+	return nil
+}
+
+func (x *StripeManifest) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *StripeManifest) GetShardBytes() uint64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return 0
+}
+
 type KeySet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bitmap []uint64               `protobuf:"fixed64,1,rep,packed,name=bitmap,proto3" json:"bitmap,omitempty"`
@@ -846,7 +986,7 @@ type KeySet struct {
 
 func (x *KeySet) Reset() {
 	*x = KeySet{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +998,7 @@ func (x *KeySet) String() string {
 func (*KeySet) ProtoMessage() {}
 
 func (x *KeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1011,7 @@ func (x *KeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySet.ProtoReflect.Descriptor instead.
 func (*KeySet) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeySet) GetBitmap() []uint64 {
@@ -907,7 +1047,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1059,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1072,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredReplica) GetId() uint32 {
@@ -1002,7 +1142,7 @@ type HeldBitmap struct {
 
 func (x *HeldBitmap) Reset() {
 	*x = HeldBitmap{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1154,7 @@ func (x *HeldBitmap) String() string {
 func (*HeldBitmap) ProtoMessage() {}
 
 func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1167,7 @@ func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldBitmap.ProtoReflect.Descriptor instead.
 func (*HeldBitmap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldBitmap) GetReplica() uint32 {
@@ -1070,7 +1210,7 @@ type ListStoredDigestsRequest struct {
 
 func (x *ListStoredDigestsRequest) Reset() {
 	*x = ListStoredDigestsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1222,7 @@ func (x *ListStoredDigestsRequest) String() string {
 func (*ListStoredDigestsRequest) ProtoMessage() {}
 
 func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1235,7 @@ func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListStoredDigestsRequest) GetDisk() uint64 {
@@ -1166,7 +1306,7 @@ type ListStoredDigestsResponse struct {
 
 func (x *ListStoredDigestsResponse) Reset() {
 	*x = ListStoredDigestsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1318,7 @@ func (x *ListStoredDigestsResponse) String() string {
 func (*ListStoredDigestsResponse) ProtoMessage() {}
 
 func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1331,7 @@ func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
@@ -1251,14 +1391,17 @@ type RecoveryPlan struct {
 	// Descriptions of the sources that were left out because their loss was declared.
 	ExcludedSources []string `protobuf:"bytes,25,rep,name=excluded_sources,json=excludedSources,proto3" json:"excluded_sources,omitempty"`
 	// The absent servers may be the only ones with a revocation, so the rebuild replaces all read keys and revokes all named tokens.
-	ReplacesCredentials bool `protobuf:"varint,50,opt,name=replaces_credentials,json=replacesCredentials,proto3" json:"replaces_credentials,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	ReplacesCredentials bool   `protobuf:"varint,50,opt,name=replaces_credentials,json=replacesCredentials,proto3" json:"replaces_credentials,omitempty"`
+	EncodedVolumeCount  uint64 `protobuf:"varint,70,opt,name=encoded_volume_count,json=encodedVolumeCount,proto3" json:"encoded_volume_count,omitempty"`
+	// The encoded volumes of which fewer shards were found than it takes to decode their stripe.
+	UndecodableVolumes []uint32 `protobuf:"varint,71,rep,packed,name=undecodable_volumes,json=undecodableVolumes,proto3" json:"undecodable_volumes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1413,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1426,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -1454,6 +1597,20 @@ func (x *RecoveryPlan) GetReplacesCredentials() bool {
 	return false
 }
 
+func (x *RecoveryPlan) GetEncodedVolumeCount() uint64 {
+	if x != nil {
+		return x.EncodedVolumeCount
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetUndecodableVolumes() []uint32 {
+	if x != nil {
+		return x.UndecodableVolumes
+	}
+	return nil
+}
+
 type CheckPositionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Positions     []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
@@ -1463,7 +1620,7 @@ type CheckPositionsRequest struct {
 
 func (x *CheckPositionsRequest) Reset() {
 	*x = CheckPositionsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1632,7 @@ func (x *CheckPositionsRequest) String() string {
 func (*CheckPositionsRequest) ProtoMessage() {}
 
 func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1645,7 @@ func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsRequest.ProtoReflect.Descriptor instead.
 func (*CheckPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckPositionsRequest) GetPositions() []*history.Position {
@@ -1508,7 +1665,7 @@ type CheckPositionsResponse struct {
 
 func (x *CheckPositionsResponse) Reset() {
 	*x = CheckPositionsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1677,7 @@ func (x *CheckPositionsResponse) String() string {
 func (*CheckPositionsResponse) ProtoMessage() {}
 
 func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1690,7 @@ func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsResponse.ProtoReflect.Descriptor instead.
 func (*CheckPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckPositionsResponse) GetIsLacking() []bool {
@@ -1552,7 +1709,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1721,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1734,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -1603,7 +1760,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1772,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1785,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1683,7 +1840,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1852,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1865,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1736,7 +1893,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1905,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1918,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1836,7 +1993,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\xf4\x04\n" +
+	"nextVolume\"\xe7\x05\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
@@ -1848,13 +2005,24 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x126\n" +
 	"\n" +
 	"saved_keys\x18\v \x01(\v2\x17.smalti.protocol.KeySetR\tsavedKeys\x12P\n" +
-	"\rinitial_disks\x18\f \x03(\v2+.smalti.protocol.Evidence.InitialDisksEntryR\finitialDisks\x12\x1c\n" +
+	"\rinitial_disks\x18\f \x03(\v2+.smalti.protocol.Evidence.InitialDisksEntryR\finitialDisks\x124\n" +
+	"\x06shards\x18F \x03(\v2\x1c.smalti.protocol.StoredShardR\x06shards\x12;\n" +
+	"\bmanifest\x18G \x01(\v2\x1f.smalti.protocol.StripeManifestR\bmanifest\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\x1a?\n" +
 	"\x11InitialDisksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\";\n" +
+	"\vStoredShard\x12\x16\n" +
+	"\x06stripe\x18\x01 \x01(\fR\x06stripe\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x8a\x01\n" +
+	"\x0eStripeManifest\x12\x16\n" +
+	"\x06stripe\x18\x01 \x01(\fR\x06stripe\x12+\n" +
+	"\x11descriptor_digest\x18\x02 \x01(\fR\x10descriptorDigest\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\x12\x1f\n" +
+	"\vshard_bytes\x18\x04 \x01(\x04R\n" +
+	"shardBytes\"J\n" +
 	"\x06KeySet\x12\x16\n" +
 	"\x06bitmap\x18\x01 \x03(\x06R\x06bitmap\x12(\n" +
 	"\x10may_lack_commits\x18\x02 \x01(\bR\x0emayLackCommits\"\x8a\x02\n" +
@@ -1888,7 +2056,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xde\a\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xc1\b\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1915,7 +2083,9 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
 	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
 	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSources\x121\n" +
-	"\x14replaces_credentials\x182 \x01(\bR\x13replacesCredentialsJ\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"O\n" +
+	"\x14replaces_credentials\x182 \x01(\bR\x13replacesCredentials\x120\n" +
+	"\x14encoded_volume_count\x18F \x01(\x04R\x12encodedVolumeCount\x12/\n" +
+	"\x13undecodable_volumes\x18G \x03(\rR\x12undecodableVolumesJ\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +
@@ -1955,7 +2125,7 @@ func file_internal_cluster_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
@@ -1967,57 +2137,61 @@ var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(*ListEvidenceRequest)(nil),       // 7: smalti.protocol.ListEvidenceRequest
 	(*ListEvidenceResponse)(nil),      // 8: smalti.protocol.ListEvidenceResponse
 	(*Evidence)(nil),                  // 9: smalti.protocol.Evidence
-	(*KeySet)(nil),                    // 10: smalti.protocol.KeySet
-	(*StoredReplica)(nil),             // 11: smalti.protocol.StoredReplica
-	(*HeldBitmap)(nil),                // 12: smalti.protocol.HeldBitmap
-	(*ListStoredDigestsRequest)(nil),  // 13: smalti.protocol.ListStoredDigestsRequest
-	(*ListStoredDigestsResponse)(nil), // 14: smalti.protocol.ListStoredDigestsResponse
-	(*RecoveryPlan)(nil),              // 15: smalti.protocol.RecoveryPlan
-	(*CheckPositionsRequest)(nil),     // 16: smalti.protocol.CheckPositionsRequest
-	(*CheckPositionsResponse)(nil),    // 17: smalti.protocol.CheckPositionsResponse
-	(*ApplyRecoveryRequest)(nil),      // 18: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 19: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 20: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 21: smalti.protocol.RecoveryPage
-	nil,                               // 22: smalti.protocol.Evidence.InitialDisksEntry
-	(*history.Position)(nil),          // 23: smalti.history.Position
-	(*ImportSettings)(nil),            // 24: smalti.protocol.ImportSettings
-	(*Location)(nil),                  // 25: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 26: smalti.protocol.DiskStatus
-	(*DiskOffer)(nil),                 // 27: smalti.protocol.DiskOffer
-	(*ImportState)(nil),               // 28: smalti.protocol.ImportState
-	(*Collection)(nil),                // 29: smalti.protocol.Collection
-	(*Volume)(nil),                    // 30: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 31: smalti.protocol.PinnedDigest
+	(*StoredShard)(nil),               // 10: smalti.protocol.StoredShard
+	(*StripeManifest)(nil),            // 11: smalti.protocol.StripeManifest
+	(*KeySet)(nil),                    // 12: smalti.protocol.KeySet
+	(*StoredReplica)(nil),             // 13: smalti.protocol.StoredReplica
+	(*HeldBitmap)(nil),                // 14: smalti.protocol.HeldBitmap
+	(*ListStoredDigestsRequest)(nil),  // 15: smalti.protocol.ListStoredDigestsRequest
+	(*ListStoredDigestsResponse)(nil), // 16: smalti.protocol.ListStoredDigestsResponse
+	(*RecoveryPlan)(nil),              // 17: smalti.protocol.RecoveryPlan
+	(*CheckPositionsRequest)(nil),     // 18: smalti.protocol.CheckPositionsRequest
+	(*CheckPositionsResponse)(nil),    // 19: smalti.protocol.CheckPositionsResponse
+	(*ApplyRecoveryRequest)(nil),      // 20: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 21: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 22: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 23: smalti.protocol.RecoveryPage
+	nil,                               // 24: smalti.protocol.Evidence.InitialDisksEntry
+	(*history.Position)(nil),          // 25: smalti.history.Position
+	(*ImportSettings)(nil),            // 26: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 27: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 28: smalti.protocol.DiskStatus
+	(*DiskOffer)(nil),                 // 29: smalti.protocol.DiskOffer
+	(*ImportState)(nil),               // 30: smalti.protocol.ImportState
+	(*Collection)(nil),                // 31: smalti.protocol.Collection
+	(*Volume)(nil),                    // 32: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 33: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
-	23, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	25, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
 	2,  // 1: smalti.protocol.RecoverySource.server_list:type_name -> smalti.protocol.ServerList
-	24, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
-	25, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	26, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	27, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
+	26, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	27, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	28, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	29, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
 	3,  // 6: smalti.protocol.RecoverySource.unlisted_servers:type_name -> smalti.protocol.ListedServer
-	28, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
+	30, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
 	6,  // 8: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	29, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
-	23, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	31, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
+	25, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
 	3,  // 11: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	23, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	25, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
 	9,  // 13: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	30, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	11, // 15: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	10, // 16: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
-	22, // 17: smalti.protocol.Evidence.initial_disks:type_name -> smalti.protocol.Evidence.InitialDisksEntry
-	12, // 18: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	31, // 19: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 20: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	23, // 21: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	32, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	13, // 15: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	12, // 16: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
+	24, // 17: smalti.protocol.Evidence.initial_disks:type_name -> smalti.protocol.Evidence.InitialDisksEntry
+	10, // 18: smalti.protocol.Evidence.shards:type_name -> smalti.protocol.StoredShard
+	11, // 19: smalti.protocol.Evidence.manifest:type_name -> smalti.protocol.StripeManifest
+	14, // 20: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	33, // 21: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 22: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	25, // 23: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -2035,7 +2209,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_recovery_proto_rawDesc), len(file_internal_cluster_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -188,7 +188,7 @@ func (x *WaiverPlan) GetVolumes() []*VolumeWaiver {
 type VolumeWaiver struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	// Before the waiver: lost, unconfirmed, incomplete, disputed, confirmed, waived, dropped or unknown.
+	// Before the waiver: lost, unconfirmed, incomplete, undecodable, disputed, confirmed, waived, dropped or unknown.
 	State  string              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Action VolumeWaiver_Action `protobuf:"varint,3,opt,name=action,proto3,enum=smalti.protocol.VolumeWaiver_Action" json:"action,omitempty"`
 	// With REFUSE: why, and what to do.
@@ -199,7 +199,9 @@ type VolumeWaiver struct {
 	// The live files that a diverged history deleted, and that the waiver serves.
 	DisputedFileCount uint32 `protobuf:"varint,7,opt,name=disputed_file_count,json=disputedFileCount,proto3" json:"disputed_file_count,omitempty"`
 	// The volume is a part of an imported one.
-	IsImported    bool `protobuf:"varint,8,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	IsImported bool `protobuf:"varint,8,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	// Too few shards remain to decode the volume's stripe, so the waiver returns its readable files to full replicas.
+	RetiresStripe bool `protobuf:"varint,70,opt,name=retires_stripe,json=retiresStripe,proto3" json:"retires_stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *VolumeWaiver) GetIsImported() bool {
 	return false
 }
 
+func (x *VolumeWaiver) GetRetiresStripe() bool {
+	if x != nil {
+		return x.RetiresStripe
+	}
+	return false
+}
+
 var File_internal_cluster_protocol_waiver_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
@@ -301,7 +310,7 @@ const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"E\n" +
 	"\n" +
 	"WaiverPlan\x127\n" +
-	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeWaiverR\avolumes\"\xe7\x02\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeWaiverR\avolumes\"\x8e\x03\n" +
 	"\fVolumeWaiver\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12<\n" +
@@ -311,7 +320,8 @@ const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
 	"\rlost_replicas\x18\x06 \x03(\tR\flostReplicas\x12.\n" +
 	"\x13disputed_file_count\x18\a \x01(\rR\x11disputedFileCount\x12\x1f\n" +
 	"\vis_imported\x18\b \x01(\bR\n" +
-	"isImported\"3\n" +
+	"isImported\x12%\n" +
+	"\x0eretires_stripe\x18F \x01(\bR\rretiresStripe\"3\n" +
 	"\x06Action\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05WAIVE\x10\x01\x12\b\n" +

@@ -162,6 +162,18 @@ func (m *VolumeWaiver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetiresStripe {
+		i--
+		if m.RetiresStripe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsImported {
 		i--
 		if m.IsImported {
@@ -291,6 +303,9 @@ func (m *VolumeWaiver) SizeVT() (n int) {
 	}
 	if m.IsImported {
 		n += 2
+	}
+	if m.RetiresStripe {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -768,6 +783,26 @@ func (m *VolumeWaiver) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsImported = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiresStripe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetiresStripe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1274,6 +1309,26 @@ func (m *VolumeWaiver) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsImported = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiresStripe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetiresStripe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

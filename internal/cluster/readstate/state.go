@@ -11,12 +11,14 @@ import "github.com/mosaic-lens/smalti/internal/cluster/protocol"
 type State uint8
 
 const (
-	// Lost volumes have no replica on a disk that a server lists.
+	// Lost volumes have neither a replica nor a shard on a disk that a server lists.
 	Lost State = iota
 	// Unconfirmed volumes may lack any commit or delete.
 	Unconfirmed
 	// Incomplete volumes have every delete, but were rebuilt without a disk that may have further files.
 	Incomplete
+	// Undecodable volumes have no full replica, and too few shards on the disks that servers list. Only the files in those shards can be read.
+	Undecodable
 	// Disputed volumes have live files whose ids a diverged history deleted.
 	Disputed
 	// Confirmed volumes have every delete, and every commit that a replica does not call into question.
@@ -26,7 +28,7 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"lost", "unconfirmed", "incomplete", "disputed", "confirmed", "waived"}[s]
+	return [...]string{"lost", "unconfirmed", "incomplete", "undecodable", "disputed", "confirmed", "waived"}[s]
 }
 
 // IsWaiting reports whether s refuses keys until replicas return or an operator acts.
@@ -34,8 +36,10 @@ func (s State) IsWaiting() bool { return s < Confirmed }
 
 // Volume has the facts from which a State follows.
 type Volume struct {
-	// LacksAllDisks is set if the disk of every replica is missing or declared lost.
+	// LacksAllDisks is set if the disk of every replica and shard is missing or declared lost.
 	LacksAllDisks bool
+	// LacksShards is the condition of Undecodable. A read need not set it: the read of an absent shard fails.
+	LacksShards bool
 	// HasQuorum is set if enough replicas have confirmed the volume since the last restart of a majority or rebuild.
 	HasQuorum bool
 	// HasDisputedFiles is set if one of protocol.Volume.DisputedKeys is not deleted.
@@ -53,6 +57,8 @@ func (v Volume) State() State {
 		return Unconfirmed
 	case v.MayLackFiles:
 		return Incomplete
+	case v.LacksShards:
+		return Undecodable
 	case v.IsWaived:
 		return Waived
 	case v.HasDisputedFiles:

@@ -4,7 +4,7 @@ package readstate
 type Loss struct {
 	// IsDeclared is set if a declaration of loss has completed since the last rebuild.
 	IsDeclared bool
-	// CoversAllReplicas is set if the disk of every replica is declared lost.
+	// CoversAllReplicas is set if the disk of every replica and shard is declared lost.
 	CoversAllReplicas bool
 	// HasUnwaivedReplica is set if a lost replica, or a removed voter that may have uncommitted copies, is not waived yet.
 	HasUnwaivedReplica bool

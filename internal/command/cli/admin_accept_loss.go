@@ -133,6 +133,9 @@ func describeWaiver(waiver *protocol.VolumeWaiver) (text string) {
 		if text = "give up the uploads and deletes that only lost disks had"; waiver.DisputedFileCount > 0 {
 			text += fmt.Sprintf("; serve the disputed files: %d", waiver.DisputedFileCount)
 		}
+		if waiver.RetiresStripe {
+			text += "; give up the lost shards, and copy the files that remain readable to full replicas"
+		}
 	case protocol.VolumeWaiver_DROP:
 		if text = "drop the volume, so that all its files get 404"; waiver.IsImported {
 			text += "; it is an import volume, so the import is suspended if recorded deletes go with it"

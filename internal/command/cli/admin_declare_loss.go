@@ -44,13 +44,13 @@ func printLossPlan(plan *protocol.LossPlan) error {
 	fmt.Printf("Disks in service: %d. Every other disk, and every earlier backup of a disk, is refused permanently after the declaration.\n", plan.SurvivingDiskCount)
 	fmt.Printf("Absent disks that the metadata knows: %d.\n", len(plan.Disks))
 	if len(plan.Disks) > 0 {
-		t := newTable("DISK", "LAST SERVER", "DIRECTORY", "REPLICAS", "STATE")
+		t := newTable("DISK", "LAST SERVER", "DIRECTORY", "REPLICAS", "SHARDS", "STATE")
 		for _, disk := range plan.Disks {
 			state := "absent"
 			if disk.MayReturn {
 				state = "may be restarting"
 			}
-			t.addRow(fmt.Sprintf("0x%016x", disk.Disk), disk.Address, cmp.Or(disk.Path, "unknown"), disk.ReplicaCount, state)
+			t.addRow(fmt.Sprintf("0x%016x", disk.Disk), disk.Address, cmp.Or(disk.Path, "unknown"), disk.ReplicaCount, disk.ShardCount, state)
 		}
 		if err := t.Flush(); err != nil {
 			return err
@@ -66,6 +66,7 @@ func printLossPlan(plan *protocol.LossPlan) error {
 	}
 	printVolumes("Volumes that keep only one replica", plan.SingleReplicaVolumes)
 	printVolumes("Volumes that keep no replica", plan.LostVolumes)
+	printVolumes("Encoded volumes that keep too few shards to decode", plan.UndecodableVolumes)
 	if plan.UnknownVolumeCount > 0 {
 		fmt.Printf("Skipped or unknown volume ids that get 404 instead of 503: %d.\n", plan.UnknownVolumeCount)
 	}

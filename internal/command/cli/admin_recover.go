@@ -94,6 +94,9 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	text += fmt.Sprintf("  Volume servers             %d, with %d disks\n"+
 		"  Volumes                    %d\n  Files                      %d live, %d deleted\n",
 		plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
+	if plan.EncodedVolumeCount > 0 {
+		text += fmt.Sprintf("  Encoded volumes            %d\n", plan.EncodedVolumeCount)
+	}
 	var missing []string
 	if servers := plan.AbsentServers; len(servers) > 0 {
 		missing = append(missing, fmt.Sprintf("Volume servers that are absent or lack a disk: %d, last at %s.", len(servers), strings.Join(servers, ", ")))
@@ -104,6 +107,10 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	if ids := plan.IncompleteVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes with fewer than two replicas: %d, such as %v. They would get 503 until you rebuild with a second replica, %s.",
 			len(ids), ids[:min(len(ids), maxListedVolumeCount)], waiverHint))
+	}
+	if ids := plan.UndecodableVolumes; len(ids) > 0 {
+		missing = append(missing, fmt.Sprintf("Encoded volumes with too few shards to decode: %d, such as %v. The files of the absent shards would get 503 until you rebuild with more shards.",
+			len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
 	}
 	if plan.PartialVolumeCount > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes of which a current or former disk is absent: %d. Their ids without a file would get 503 instead of 404 until you rebuild with that disk, %s.",

@@ -53,15 +53,20 @@ func Open(system vfs.FS, directory string) (*Store, error) {
 			}
 		}
 	}
-	return &Store{DisposeFile: func(file vfs.File) { _ = file.Close() }, system: system, directory: directory}, nil
+	return New(system, directory), nil
+}
+
+// New returns the store of directory, and changes nothing there. Another store may be writing to it.
+func New(system vfs.FS, directory string) *Store {
+	return &Store{DisposeFile: func(file vfs.File) { _ = file.Close() }, system: system, directory: directory}
 }
 
 func (s *Store) getPath(id shard.ID) string {
 	return filepath.Join(s.directory, id.String()+shardSuffix)
 }
 
-// ListShards returns the committed shards, intact or not.
-func (s *Store) ListShards() (ids []shard.ID, err error) {
+// ListShardFiles is ListShards without a sync, so a listed shard may not be durable yet.
+func (s *Store) ListShardFiles() (ids []shard.ID, err error) {
 	names, err := s.system.ReadDir(s.directory)
 	if err != nil {
 		return nil, err
@@ -72,8 +77,14 @@ func (s *Store) ListShards() (ids []shard.ID, err error) {
 			ids = append(ids, id)
 		}
 	}
+	return ids, nil
+}
+
+// ListShards returns the committed shards, intact or not.
+func (s *Store) ListShards() ([]shard.ID, error) {
+	ids, err := s.ListShardFiles()
 	if len(ids) == 0 {
-		return nil, nil
+		return nil, err
 	}
 	// A writer, or an earlier process, may have renamed a listed file without syncing the directory yet.
 	if err := s.system.SyncDir(s.directory); err != nil {

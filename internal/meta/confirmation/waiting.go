@@ -13,22 +13,23 @@ import (
 
 // ListWaitingVolumes returns, by the name of their state, the ids of the volumes whose refusals no running replica can end.
 func (s *Service) ListWaitingVolumes() map[string][]uint32 {
-	waiting := map[string][]uint32{}
+	waiting, counter := map[string][]uint32{}, s.config.State.NewShardCounter(s.hasMemberDisk)
 	for _, volume := range s.config.State.ListVolumes(0, math.MaxInt) {
-		if state := s.predictState(volume); state.IsWaiting() {
+		if state := s.predictState(volume, counter.CountShards(volume)); state.IsWaiting() {
 			waiting[state.String()] = append(waiting[state.String()], volume.ID)
 		}
 	}
 	return waiting
 }
 
-// predictState returns the state that volume has once its available replicas have confirmed it.
-func (s *Service) predictState(volume *metadata.Volume) readstate.State {
+// predictState returns the state that volume has once its available replicas have confirmed it. shardCount of its shards are on listed disks.
+func (s *Service) predictState(volume *metadata.Volume, shardCount int) readstate.State {
 	hasDisk := func(replica metadata.ReplicaPlacement) bool {
 		return s.config.State.Server(replica.Server).HasDisk(replica.Disk)
 	}
 	return readstate.Volume{
-		LacksAllDisks:    !slices.ContainsFunc(volume.Replicas, hasDisk),
+		LacksAllDisks:    !slices.ContainsFunc(volume.Replicas, hasDisk) && shardCount == 0,
+		LacksShards:      s.lacksShards(volume, shardCount),
 		HasQuorum:        volume.ID >= s.config.State.GetLastRestart().GetNextVolume() || volume.HasConfirmationQuorum(s.canConfirm(volume)),
 		HasDisputedFiles: s.countDisputedFiles(volume) > 0, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived,
 	}.State()

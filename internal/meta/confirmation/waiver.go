@@ -79,11 +79,13 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	isLost := func(index int) bool {
 		return state.IsDiskLost(status.Replicas[index].Server, status.Replicas[index].Disk)
 	}
-	readState := s.predictState(status.Volume)
+	readState := s.predictState(status.Volume, s.config.State.NewShardCounter(s.hasMemberDisk).CountShards(status.Volume))
+	survivingShardCount := s.config.State.NewShardCounter(s.isMemberUndeclared).CountShards(status.Volume)
 	waiver := &protocol.VolumeWaiver{
 		Volume: id, State: readState.String(), LiveFileCount: status.LiveCount, LostReplicas: s.listAddresses(status.Volume, isLost),
 		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil,
 	}
+	waiver.RetiresStripe = survivingShardCount > 0 && s.lacksShards(status.Volume, survivingShardCount)
 	change := &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, Volume: id, Epoch: status.Epoch}
 	for index, replica := range status.Replicas {
 		if isLost(index) && !replica.IsWaived {
@@ -95,14 +97,10 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
 	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0
 	switch readState.AcceptLoss(readstate.Loss{
-		IsDeclared: state.HasDeclaredLoss(), CoversAllReplicas: len(waiver.LostReplicas) == len(status.Replicas),
+		IsDeclared: state.HasDeclaredLoss(), CoversAllReplicas: len(waiver.LostReplicas) == len(status.Replicas) && survivingShardCount == 0,
 		HasUnwaivedReplica: len(change.WaivedReplicas) > 0 || hasUnclearedVoters, HasAwaitedReplica: len(awaited) > 0,
 	}) {
 	case readstate.Drop:
-		if status.Stripe != nil {
-			waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "it is erasure-coded, and its shards may still have its files"
-			return waiver, nil
-		}
 		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL
 		if status.State == metadata.Sealed {
 			change.Action = metadata.VolumeChange_DROP
@@ -117,7 +115,15 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "no loss is declared; run smalti admin recover --declare-loss first"
 		return waiver, nil
 	case readstate.Waive:
-		waiver.Action = protocol.VolumeWaiver_WAIVE
+		switch waiver.Action = protocol.VolumeWaiver_WAIVE; {
+		case readState != readstate.Undecodable || len(change.WaivedReplicas) > 0:
+		case waiver.RetiresStripe:
+			change.Action, change.Stripe = metadata.VolumeChange_RETIRE_STRIPE, new(metadata.StripeChange)
+		default:
+			waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE,
+				"some disks of its absent shards are not declared lost; start their servers, or run smalti admin recover --declare-loss"
+			return waiver, nil
+		}
 	}
 	return waiver, change
 }

@@ -75,6 +75,8 @@ type RecoveredCluster struct {
 	ImportSettings *protocol.ImportSettings
 	Loss           *LossRecord
 	Collections    *collection.Set
+	// Groups has those of all stripes, with the ids from 1 on.
+	Groups []*Group
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -89,7 +91,10 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.importSettings.Store(r.ImportSettings)
 	c.nextServer = uint32(len(r.Servers) + 1)
 	c.unknownVolumes.Store(&r.UnknownVolumes)
-	captured := &changes{cluster: c.encodeCluster()}
+	for _, group := range r.Groups {
+		c.groups.setGroup(group)
+	}
+	captured := &changes{cluster: c.encodeCluster(), groups: c.groups.listAll()}
 	for _, server := range r.Servers {
 		captured.servers = append(captured.servers, capturedServer{&serverEntry{id: server.ID}, server})
 	}

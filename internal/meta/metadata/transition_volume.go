@@ -211,7 +211,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		if replica.IsLearner() && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
 			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
 		}
-		if change.IsIndex && (volume.Stripe == nil || volume.Stripe.IsRetiring) {
+		if change.IsIndex && volume.Stripe == nil {
 			return newInvalidError("volume %d has no stripe for an index replica", volume.ID)
 		}
 		volume.State = max(volume.State, Draining)

@@ -74,7 +74,7 @@ func (s *Server) listAbsentDisks(namedAddresses []string) lossPlan {
 // addAbsentDisk sets MayReturn unless the operator has named server, or this node has observed the absence for the repair grace period.
 func (s *Server) addAbsentDisk(plan *lossPlan, server *metadata.Server, disk metadata.Disk, isNamed bool) {
 	status := s.state.FindLastDiskStatus(server.ID, disk.ID)
-	absent := &protocol.AbsentDisk{Disk: disk.ID, Address: server.Location.Address, Path: status.GetPath(), ReplicaCount: uint32(disk.ReplicaCount)}
+	absent := &protocol.AbsentDisk{Disk: disk.ID, Address: server.Location.Address, Path: status.GetPath(), ReplicaCount: uint32(disk.ReplicaCount), ShardCount: uint32(disk.ShardCount)}
 	plan.summary.Disks = append(plan.summary.Disks, absent)
 	plan.hasSilentServers = plan.hasSilentServers || !disk.Missing && disk.Admission != metadata.DiskFenced
 	switch {
@@ -88,25 +88,31 @@ func (s *Server) addAbsentDisk(plan *lossPlan, server *metadata.Server, disk met
 	}
 }
 
-// assessVolumes lists the volumes that lose replicas.
+// assessVolumes lists the volumes that lose replicas or shards.
 func (s *Server) assessVolumes(summary *protocol.LossPlan) {
 	absentIDs := summary.ListDiskIDs()
+	counter := s.state.NewShardCounter(func(member metadata.ShardMember) bool {
+		_, isAbsent := slices.BinarySearch(absentIDs, member.Disk)
+		return !isAbsent && !s.state.IsDiskLost(member.Server, member.Disk)
+	})
 	for _, volume := range s.state.ListVolumes(0, math.MaxInt) {
-		survivorCount, losesInitialVoter := 0, false
+		survivorCount, losesInitialVoter, keepsFullReplica := 0, false, false
 		for _, replica := range volume.Replicas {
 			_, isAbsent := slices.BinarySearch(absentIDs, replica.Disk)
 			if replica.IsVoter() && !isAbsent && !s.state.IsDiskLost(replica.Server, replica.Disk) {
-				survivorCount++
+				survivorCount, keepsFullReplica = survivorCount+1, keepsFullReplica || !replica.IsIndex
 			}
 			losesInitialVoter = losesInitialVoter || isAbsent && replicaset.IsInitial(replica.ID)
 		}
 		if losesInitialVoter && s.state.MayHaveMissedDrop(volume) {
 			summary.PossiblyDroppedVolumes = append(summary.PossiblyDroppedVolumes, volume.ID)
 		}
-		switch survivorCount {
-		case 0:
+		switch shardCount := counter.CountShards(volume); {
+		case survivorCount == 0 && shardCount == 0:
 			summary.LostVolumes = append(summary.LostVolumes, volume.ID)
-		case 1:
+		case volume.Stripe != nil && !keepsFullReplica && shardCount < volume.Stripe.Group.Code.DataCount:
+			summary.UndecodableVolumes = append(summary.UndecodableVolumes, volume.ID)
+		case survivorCount == 1:
 			summary.SingleReplicaVolumes = append(summary.SingleReplicaVolumes, volume.ID)
 		}
 	}

@@ -21,7 +21,7 @@ func (s *Server) registerPeerReadProcedures(server *rpc.Server) {
 // startSettling proposes the settlement of the volumes that wait for one of the senders of calls. It does not
 // block, and ignores a failure, since the next heartbeat repeats it.
 func (s *Server) startSettling(calls []heartbeatCall) {
-	command := new(metadata.SettleMembership)
+	command := &metadata.SettleMembership{Servers: s.listLostServerCursors()}
 	for _, call := range calls {
 		// Under another registration, the sender may be at another address.
 		if server := s.state.Server(call.request.Server); server != nil && server.Registration == call.request.Registration {
@@ -33,6 +33,28 @@ func (s *Server) startSettling(calls []heartbeatCall) {
 	if len(command.Servers) > 0 && s.confirmation.IsHistoryConfirmed() && !s.isSettling.Swap(true) {
 		s.log.StartProposal(metadata.NewProposal(command), func(replog.Result, error) { s.isSettling.Store(false) })
 	}
+}
+
+// listLostServerCursors stands in for the heartbeats of the addresses whose disks are all declared lost. With that declaration the operator has
+// confirmed that their processes have ended, and the recreated replicas of an encoded volume must take the deletes that precede its waiver.
+func (s *Server) listLostServerCursors() (cursors []*metadata.ServerCursor) {
+	if !s.state.HasDeclaredLoss() || s.state.CountUnsettledVolumes() == 0 {
+		return nil
+	}
+	isLost, servers := map[string]bool{}, s.state.Servers()
+	for _, server := range servers {
+		wasLost, isKnown := isLost[server.Location.Address]
+		isLost[server.Location.Address] = (wasLost || !isKnown) && len(server.Disks) > 0 &&
+			!slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return disk.Admission != metadata.DiskLost })
+	}
+	for _, server := range servers {
+		if address := server.Location.Address; isLost[address] {
+			if cursor := (&metadata.ServerCursor{Address: address, Cursor: s.state.Index()}); s.state.CountSettleableVolumes(cursor) > 0 {
+				cursors = append(cursors, cursor)
+			}
+		}
+	}
+	return cursors
 }
 
 // ListAwaitedAddresses implements statuspage.MetadataService. It omits the volumes that a running server is about to settle, and

@@ -37,6 +37,9 @@ func (v *MergedVolume) commitProvenFiles() {
 	pinned := v.listPinnedKeys()
 	for _, holder := range v.members {
 		holder.held = holder.held.Subtract(pinned)
+		if holder.IsIndex && holder.isPresent {
+			holder.held.AddAll(v.stripe.manifest.GetKeys())
+		}
 		v.verified.AddAll(holder.held)
 		if !holder.isPresent {
 			holder.held = holder.reported

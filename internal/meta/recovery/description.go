@@ -20,6 +20,7 @@ func selectDescription(descriptions []*protocol.Volume) *protocol.Volume {
 		moved := proto.CloneOf(slices.MaxFunc(missed, compare))
 		newest.NextReplica += countMissedMoves(newest, moved)
 		newest.Replicas = moved.Replicas
+		newest.Stripe, newest.PendingStripe, newest.NextStripe = moved.Stripe, moved.PendingStripe, max(newest.NextStripe, moved.NextStripe)
 	}
 	return newest
 }

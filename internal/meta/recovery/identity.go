@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -100,7 +101,9 @@ func (v *MergedVolume) rankEvidence() int {
 	return isEmpty
 }
 
-func (v *MergedVolume) hasStoredFiles() bool { return v.stored.Subtract(v.deleted).Count() > 0 }
+func (v *MergedVolume) hasStoredFiles() bool {
+	return v.stored.Subtract(v.deleted).Count() > 0 || bitmap.Bitmap(v.stripe.manifest.GetKeys()).Subtract(v.deleted).Count() > 0
+}
 
 func (v *MergedVolume) formatLocations() string {
 	var addresses []string

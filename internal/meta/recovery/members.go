@@ -91,7 +91,7 @@ func (v *MergedVolume) countAbsentFormerDisks() int {
 func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 	absentVoterCount := v.countAbsentFormerVoters()
 	switch {
-	case v.hasFinalCommits:
+	case v.hasFinalCommits, v.stripe.manifest != nil && v.hasQuorum():
 		return false
 	case v.absentCount > 0:
 		return true
@@ -112,6 +112,9 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 func (v *MergedVolume) reinstateUnlistedReplicas() {
 	for _, unlisted := range slices.Clone(v.retired) {
 		missing := unlisted.stored.Subtract(v.deleted)
+		if v.HasIndexReplica() && v.stripe.isDecodable() {
+			missing = missing.Subtract(v.stripe.manifest.GetKeys())
+		}
 		for _, holder := range v.members {
 			missing = missing.Subtract(holder.stored)
 		}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
@@ -19,11 +18,8 @@ import (
 // Every tombstone of the volume leaves its key deleted or disputed, and neither is served.
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
-	if v != nil && v.Stripe != nil {
-		return nil, fmt.Errorf("volume %d is erasure-coded, and a rebuild of the metadata cannot keep its stripe; nothing was changed", v.Id)
-	}
 	if v != nil && !v.isDropped() {
-		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence)
+		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence) || v.lacksManifest()
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
@@ -84,6 +80,8 @@ type MergedVolume struct {
 	disputed bitmap.Bitmap
 	// hasVoidTombstone is set if any source has one.
 	hasVoidTombstone bool
+	// stripe is what the disks have of the active stripe.
+	stripe foundStripe
 }
 
 // newMergedVolume unites the evidence of the volume with secret. Evidence without a secret counts if isOnlySecret is set, or if it is a member's.
@@ -119,6 +117,7 @@ func newMergedVolume(all []*protocol.Evidence, isPresent func(disk uint64) bool,
 		}
 	}
 	sortReplicas(v.retired)
+	v.addStripes(all)
 	return v
 }
 
@@ -201,7 +200,7 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 		sealed.Held = append(sealed.Held, holder.held)
 		sealed.Replicas = append(sealed.Replicas, metadata.ReplicaPlacement{
 			ID: holder.Id, Server: findServerID(holder.VolumeMember), Disk: holder.Disk, KeyFloor: fileid.KeyLimit,
-			Replaces: holder.Replaces, ReservedBytes: v.sizeBytes,
+			Replaces: holder.Replaces, ReservedBytes: v.getReservation(holder), IsIndex: holder.IsIndex,
 		})
 	}
 	return sealed

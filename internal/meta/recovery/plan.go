@@ -64,6 +64,8 @@ type planner struct {
 	imports importStates
 	// usedIDs has, ascending, the ids of the plan's volumes.
 	usedIDs []uint32
+	// groups has the elements of cluster.Groups, by their code and members.
+	groups map[string]*metadata.Group
 }
 
 func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
@@ -159,7 +161,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster: metadata.RecoveredCluster{Version: version.Cluster4, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
-		imports: importStates{},
+		imports: importStates{}, groups: map[string]*metadata.Group{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}
@@ -204,6 +206,9 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 
 func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protocol.Evidence) error {
 	ids := slices.Sorted(maps.Keys(evidence))
+	if err := p.servers.addDescriptors(ctx, ids, evidence); err != nil {
+		return err
+	}
 	collected, err := p.collectEvidence(ctx, ids, evidence)
 	if err != nil {
 		return err
@@ -275,6 +280,7 @@ func (p *planner) addVolume(volume *MergedVolume) error {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
 	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.servers.findServerID)
+	sealed.Encoding = p.addEncoding(volume)
 	for _, replica := range sealed.Replicas {
 		if sealed.FindSuccessor(replica.ID) != nil {
 			p.servers.moveSources[replica.Disk] = true

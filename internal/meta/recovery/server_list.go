@@ -29,7 +29,7 @@ func (s *Service) buildServerList() *protocol.ServerList {
 	list := &protocol.ServerList{Position: s.log.History().GetPosition()}
 	for _, server := range s.state.Servers() {
 		// A working disk without replicas may still have removed ones.
-		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return disk.ReplicaCount > 0 || !disk.Missing }); index >= 0 {
+		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.IsEmpty() || !disk.Missing }); index >= 0 {
 			list.Servers = append(list.Servers, &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID})
 		}
 	}

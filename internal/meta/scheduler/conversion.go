@@ -18,7 +18,11 @@ const (
 // needsIndexSuccessor reports whether a move of source adds an index replica.
 func (v *volumePlanner) needsIndexSuccessor(source metadata.ReplicaPlacement) bool {
 	switch {
-	case v.Stripe == nil || v.Stripe.IsRetiring:
+	case v.Stripe == nil:
+		return false
+	case v.lacksSourceReplica():
+		return true
+	case v.Stripe.IsRetiring:
 		return false
 	case source.IsIndex:
 		return true
@@ -28,6 +32,26 @@ func (v *volumePlanner) needsIndexSuccessor(source metadata.ReplicaPlacement) bo
 	return slices.ContainsFunc(v.Replicas, func(other metadata.ReplicaPlacement) bool {
 		return !other.IsIndex && other.ID != source.ID && v.FindSuccessor(other.ID) == nil && !v.getDisk(other).needsReplacement
 	}) || v.hasElapsed(v.Stripe.TimeUnix, min(v.config.EncodeAfter, maxLastReplicaDelay))
+}
+
+// lacksSourceReplica reports whether no replica can supply the files to a full one, now or after an outage that repair waits for.
+func (v *volumePlanner) lacksSourceReplica() bool {
+	return !slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool {
+		d := v.getDisk(replica)
+		return (d.isAvailable() || !d.needsReplacement) && (replica.IsIndex || replica.IsVoter())
+	})
+}
+
+// canRecreateReplica reports whether an index replica can be created without another replica: the log has the tombstones, and each
+// shard the manifest. Its move ends only once the volume is confirmed, which after a restart of a majority needs an old replica or a waiver.
+func (v *volumePlanner) canRecreateReplica() bool {
+	if v.Stripe == nil || !v.lacksSourceReplica() {
+		return false
+	}
+	v.revisitAfter(retryDelay) // A report about shards changes no state of the volume.
+	return slices.ContainsFunc(v.Stripe.Group.Members, func(member metadata.ShardMember) bool {
+		return v.getMemberDisk(member).isAvailable() && v.state.GetMemberReport(v.Stripe.Group.ID, member).HasShard(v.Volume)
+	})
 }
 
 // planConversion starts at most one move that changes the kind of a replica.
@@ -55,9 +79,10 @@ func (v *volumePlanner) planConversion() (started bool) {
 	return false
 }
 
-// isConversionObsolete reports whether target would replace a full replica, although the volume returns to those.
+// isConversionObsolete reports whether target would replace a working full replica, although the volume returns to those.
 func (v *volumePlanner) isConversionObsolete(target metadata.ReplicaPlacement) bool {
-	return target.IsIndex && v.Stripe.IsRetiring && !v.FindReplica(target.Replaces).IsIndex
+	source := *v.FindReplica(target.Replaces)
+	return target.IsIndex && v.Stripe.IsRetiring && !source.IsIndex && (v.getDisk(source).isAvailable() || !v.getDisk(source).needsReplacement)
 }
 
 // getReplicaSize returns the reservation of a new replica of one kind.

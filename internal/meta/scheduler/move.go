@@ -61,7 +61,7 @@ func (v *volumePlanner) planMoves() {
 	}
 	// While a failed target has to stay, the move of a working replica adds the missing copy.
 	needsCopy := hasFailedTarget && expectedCount < replicaset.VoterCount
-	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
+	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 && !v.canRecreateReplica() {
 		return
 	}
 	for index, replica := range v.Replicas {
@@ -245,12 +245,12 @@ func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, can
 	return true
 }
 
-// admitsReads reports whether source, or another replica if source is unavailable, can supply one more copy.
+// admitsReads reports whether source, or another replica if source is unavailable, can supply one more copy. A recreated index replica reads no replica.
 func (v *volumePlanner) admitsReads(source *disk, sizeBytes uint64) bool {
 	if source.isAvailable() {
 		return source.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk)
 	}
-	return slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool {
+	return v.Stripe != nil && v.lacksSourceReplica() || slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool {
 		d := v.getDisk(replica)
 		return d.isAvailable() && d.reads.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk)
 	})

@@ -26,7 +26,7 @@ func (m *Manager) openCatalog(d *Disk) *catalog.Catalog {
 		// Without its history, the disk could be used with metadata that is older than its files.
 		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
 	}
-	d.admission.load(positions, len(d.ListReplicas()) > 0 || len(opened.ListEntries()) > 0)
+	d.admission.load(positions, len(d.ListReplicas()) > 0 || len(opened.ListEntries()) > 0 || d.mayHaveShards())
 	for _, position := range positions {
 		// A log that has checked the disk stands for those that it replaced.
 		if !slices.ContainsFunc(positions, func(other *history.Position) bool { return other.RecoveryCount > position.RecoveryCount }) {

@@ -39,6 +39,8 @@ type Disk struct {
 	quarantine                    *quarantine.Directory
 	// observedRetirements has the storage.ReplicaID of each unerased replica that was in service until its retirement.
 	observedRetirements sync.Map
+	// shardVolumes has the id of the volume of each shard.ID that a rebuild has found on the disk.
+	shardVolumes sync.Map
 
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.

@@ -25,6 +25,7 @@ func (m *Manager) RegisterRecovery() {
 	protocol.DescribeSource.Handle(m.config.RPC, m.describeSource)
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
+	protocol.DescribeShard.Handle(m.config.RPC, m.describeShard)
 	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 	protocol.PersistExpiry.Handle(m.config.RPC, m.persistExpiry)
@@ -89,18 +90,22 @@ type diskVolume struct {
 	id     uint32
 	entry  *catalog.Entry
 	stores []*storage.ReplicaStore
+	shards []*protocol.StoredShard
 }
 
-// listDiskVolumes returns the volumes of disks from firstID on, in id order.
-func listDiskVolumes(disks []*Disk, firstID uint32) (volumes []diskVolume) {
-	for _, d := range disks {
+// listDiskVolumes returns the volumes of disks from firstID on, in id order. shards is parallel to disks.
+func listDiskVolumes(disks []*Disk, shards []shardsByVolume, firstID uint32) (volumes []diskVolume) {
+	for index, d := range disks {
 		byID := map[uint32]diskVolume{}
 		for _, entry := range d.catalog.ListEntries() {
 			byID[entry.Volume.Id] = diskVolume{disk: d, id: entry.Volume.Id, entry: entry}
 		}
 		for _, store := range d.ListReplicas() {
 			id := store.ID().Volume
-			byID[id] = diskVolume{d, id, byID[id].entry, append(byID[id].stores, store)}
+			byID[id] = diskVolume{disk: d, id: id, entry: byID[id].entry, stores: append(byID[id].stores, store)}
+		}
+		for id, stored := range shards[index] {
+			byID[id] = diskVolume{d, id, byID[id].entry, byID[id].stores, stored}
 		}
 		for id, volume := range byID {
 			if id >= firstID {
@@ -115,10 +120,15 @@ func listDiskVolumes(disks []*Disk, firstID uint32) (volumes []diskVolume) {
 func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
 	response, size := new(protocol.ListEvidenceResponse), 0
 	disks := m.listSourceDisks(request.Disks)
+	shards, err := listShardsOfDisks(disks)
+	if err != nil {
+		return nil, err
+	}
 	if len(request.Disks) == 0 {
 		disks = m.ListLoadedDisks()
+		shards = make([]shardsByVolume, len(disks))
 	}
-	volumes := listDiskVolumes(disks, request.FirstVolume)
+	volumes := listDiskVolumes(disks, shards, request.FirstVolume)
 	for index, volume := range volumes {
 		if volume.id >= request.EndVolume || size >= protocol.RecoveryPageBytes && volume.id != volumes[index-1].id {
 			response.NextVolume = volume.id
@@ -142,7 +152,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
 	evidence.Disk, evidence.RecoveryCount, evidence.SavedKeys = volume.disk.ID(), volume.entry.GetRecoveryCount(), volume.entry.GetSavedKeys()
-	evidence.InitialDisks = volume.entry.GetInitialDisks()
+	evidence.InitialDisks, evidence.Shards = volume.entry.GetInitialDisks(), volume.shards
 	if evidence.Volume.GetEpoch() == 0 {
 		evidence.Volume = nil // Damage has left only tombstones.
 	}
@@ -161,6 +171,9 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 		}
 		if replicaset.IsInitial(described.Id) { // The marks beside an added replica are those of an erased one.
 			described.LostKeys = bitmap.New(volume.disk.catalog.ListMarkedKeys(volume.id)).Subtract(stored).Subtract(deleted)
+		}
+		if evidence.Volume.FindMember(described.Id).GetIsIndex() {
+			evidence.Manifest = describeManifest(volume.disk.ReadManifest(store.ID(), evidence.Volume.Stripe))
 		}
 		if open := m.Get(volume.id); open != nil && open.store == store {
 			open.addProofs(evidence, described)

@@ -112,7 +112,8 @@ func (s *Service) describeRemoval(d *disk, id shard.ID, found *origin, volume *p
 	isOwnVolume := volume != nil && !volume.IsDropped() && (bytes.Equal(volume.Secret, found.secret) || found.secret == nil && isOwnLog)
 	hasMoved := stripeclient.GetID(volume.GetStripe()) == id.Stripe && !isMember(volume.GetStripe(), d, id)
 	return retention.Evidence{
-		IsDropped: volume.IsDropped() && isOwnLog,
+		// Every rebuild has read the descriptor, or has fenced the disk. It gives the id of a stripe with live files to no other volume.
+		IsDropped: volume.IsDropped() && (isOwnLog || found.secret != nil),
 		Shard: &retention.Shard{
 			IsRemoved: isOwnVolume && (volume.HasRemovedStripe(found.stripeNumber) || hasMoved),
 		},
