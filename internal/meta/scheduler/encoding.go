@@ -116,18 +116,23 @@ func (v *volumePlanner) isPopular(factor uint64) bool {
 	return readsPerHour >= factor*popularReadsPerHour
 }
 
-// needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards.
-func (v *volumePlanner) needsFullReplicas() bool {
+// isStripeLost reports whether the active stripe lacks more shards than it can rebuild, apart from those that are expected to return.
+func (v *volumePlanner) isStripeLost() bool {
 	group, lostCount := v.Stripe.Group, 0
 	for _, member := range group.ListVoters() {
 		if d := v.getMemberDisk(member); d.needsReplacement && !d.isAvailable() && !d.isRepairDeferred() || v.state.GetMemberReport(group.ID, member).MayLackShard(v.ID) {
 			lostCount++
 		}
 	}
-	if lostCount > group.Code.ParityCount {
+	return lostCount > group.Code.ParityCount
+}
+
+// needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards.
+func (v *volumePlanner) needsFullReplicas() bool {
+	if v.isStripeLost() {
 		return v.CountIndexReplicas() < len(v.Replicas) // Only a full replica still has the files.
 	}
-	return v.countWorkingHosts() < group.Code.ShardCount() || v.isPopular(2) && !v.settings.EncodingPaused
+	return v.countWorkingHosts() < v.Stripe.Group.Code.ShardCount() || v.isPopular(2) && !v.settings.EncodingPaused
 }
 
 // isEncodable reports whether the files of the volume are final, and belong in a stripe.
@@ -141,6 +146,8 @@ func (v *volumePlanner) isEncodingDue() bool {
 		// A volume that expires soon would only be encoded again and again.
 		isShortLived := v.Class.TTLSeconds != 0 && time.Duration(v.Class.TTLSeconds)*time.Second/2 < v.config.EncodeAfter
 		return !isShortLived && !v.isPopular(1) && v.hasElapsed(v.CoolingStartUnix, v.config.EncodeAfter)
+	case v.isStripeLost():
+		return true // That succeeds if the lost blocks are in different rows, or only in deleted files or in those that index replicas have copied.
 	case v.stripes.HasCode() && !v.stripes.CanSpread(v.Stripe.Group.Code):
 		return true
 	}
@@ -178,7 +185,7 @@ func (v *volumePlanner) getLiveBytes() (sizeBytes uint64) {
 func (v *volumePlanner) beginStripe() (started bool) {
 	if !v.unlimited && v.stripes.pendingCount >= max(minEncodingLimit, v.stripes.serverCount/serversPerEncoding) ||
 		!v.hasIntactVoters() || v.CompactingReplica != 0 || !v.state.IsVolumeConfirmed(v.VolumeStatus) ||
-		v.CountIndexReplicas() > 0 && v.getStripeState() == replicaset.StripeUnreadable {
+		v.CountIndexReplicas() > 0 && v.getStripeState() == replicaset.StripeUnreadable && !v.isStripeLost() {
 		return false
 	}
 	encoder, verifier := v.chooseEncoders()

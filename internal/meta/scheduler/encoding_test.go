@@ -203,6 +203,17 @@ func TestLastFullReplicaReplacesAStripeThatIsLost(t *testing.T) {
 	require.Equal(t, 3, f.countFullReplicas())
 }
 
+func TestStripeThatCannotBeRebuiltIsEncodedAgain(t *testing.T) {
+	f := newStripeFixture(t, 18, 6)
+	f.convert(24 * time.Hour)
+	group := f.Volume(f.volume).Stripe.Group
+	for _, member := range group.Members[:5] {
+		require.Empty(t, f.planVolume())
+		f.ReportShards(member.Server, &protocol.IncompleteMember{Group: group.ID, Disk: member.Disk, MissingCount: 1, Volumes: []uint32{f.volume}})
+	}
+	require.Equal(t, []string{"BEGIN_STRIPE"}, f.planVolume())
+}
+
 func TestPopularVolumeReturnsToFullReplicasOfFullSize(t *testing.T) {
 	f := newStripeFixture(t, 18, 6)
 	f.convert(24 * time.Hour)
