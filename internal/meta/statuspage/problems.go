@@ -91,6 +91,7 @@ func (p *problemList) addWaitingVolumes(waiting map[string][]uint32) {
 		readstate.Unconfirmed: "Unconfirmed volumes, whose files get 503 (start their servers, ",
 		readstate.Incomplete:  "Incomplete volumes, whose unsaved ids get 503 (rebuild the metadata with all their disks, ",
 		readstate.Disputed:    "Volumes with disputed files, which get 503 (delete those files, ",
+		readstate.Undecodable: "Encoded volumes with too few shards, some of whose files get 503 (attach their disks, ",
 	} {
 		addEach(p, description+"or see "+readstate.WaiverCommand+")", waiting[readstate.State(state).String()], func(id uint32) (string, bool) { return fmt.Sprint(id), true })
 	}
