@@ -91,7 +91,7 @@ func (v *volumePlanner) getReplicaSize(isIndex bool) uint64 {
 	case known || isIndex:
 		return sizeBytes
 	case v.Stripe != nil:
-		return v.Stripe.GetImageBytes()
+		return GetStripeLiveBytes(v.VolumeStatus)
 	}
 	return v.SizeBytes()
 }

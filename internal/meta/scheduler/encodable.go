@@ -21,7 +21,11 @@ func CheckEncodable(state *metadata.State, status metadata.VolumeStatus) error {
 		return errNotSealed
 	case status.LiveCount == 0:
 		return errNoLiveFile
-	case !status.HasFinalFiles() || state.MayHaveSavedUncommittedFile(status.ID):
+	case !status.HasFinalFiles():
+		return errUndecidedFiles
+	case status.Stripe != nil:
+		return nil // The cases below only postpone the first stripe.
+	case state.MayHaveSavedUncommittedFile(status.ID):
 		return errUndecidedFiles
 	case status.Import != nil && !status.Import.IsSwitched:
 		return errImportRunning
