@@ -69,3 +69,4 @@ about 4.5 GB of bitmaps (computed), so the total grows by about a quarter. A par
 - Popularity was to be the reads of the last hour. One scan of a volume, such as a backup, would then have undone its encoding. It is the least of six periods of ten minutes.
 - With a zone and one more server down, the zone's shard was repaired first, and then the server's too. Silent servers now go first, which leaves the zone's shards alone.
 - Deletes on full disks were taken to work as before. In 5 of 61 seeds with stripes they got 503 without end: failing compactions had used up the catalog's reserve, which had never mattered, since a full replica can put a tombstone into its store. An index replica has none.
+- An empty volume was taken to be dropped. One with uncommitted files must stay, and had nothing to encode again, so its shards kept the deleted bytes (2 of 91 seeds). It now returns to replicas.

@@ -127,8 +127,12 @@ func (v *volumePlanner) isStripeLost() bool {
 	return lostCount > group.Code.ParityCount
 }
 
-// needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards.
+// needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards, or has only
+// deleted files in a volume that must not be dropped.
 func (v *volumePlanner) needsFullReplicas() bool {
+	if v.LiveCount == 0 {
+		return v.HasFinalFiles() && !v.settings.CompactionPaused
+	}
 	if v.isStripeLost() {
 		return v.CountIndexReplicas() < len(v.Replicas) // Only a full replica still has the files.
 	}

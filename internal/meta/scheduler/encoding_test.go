@@ -214,6 +214,16 @@ func TestStripeThatCannotBeRebuiltIsEncodedAgain(t *testing.T) {
 	require.Equal(t, []string{"BEGIN_STRIPE"}, f.planVolume())
 }
 
+func TestEmptyVolumeThatMustStayLosesItsStripe(t *testing.T) {
+	f := newStripeFixture(t, 18, 6)
+	f.Report(&protocol.ReplicaStatus{Volume: f.volume, Replica: 1, SizeBytes: volumeSize, MayHaveUncommitted: true})
+	f.convert(24 * time.Hour)
+	f.Delete(f.volume, 0, 1)
+	f.completeMoves()
+	require.True(t, f.Volume(f.volume).KeepsUncommitted)
+	require.Nil(t, f.Volume(f.volume).Stripe)
+}
+
 func TestPopularVolumeReturnsToFullReplicasOfFullSize(t *testing.T) {
 	f := newStripeFixture(t, 18, 6)
 	f.convert(24 * time.Hour)
@@ -339,4 +349,52 @@ func TestDrainBelowTheHostsOfAStripeReturnsItToReplicas(t *testing.T) {
 	f.completeMoves()
 	require.Nil(t, f.Volume(f.volume).Stripe)
 	require.Equal(t, 3, f.countFullReplicas())
+}
+
+// settleGroups completes the moves of members until none starts, and returns their number.
+func (f *stripeFixture) settleGroups() (moveCount int) {
+	for actions := f.planGroups(); len(actions) > 0; actions = f.planGroups() {
+		f.reportAllShards()
+		moveCount += len(slices.DeleteFunc(actions, func(action string) bool { return action != "ADD_LEARNER" }))
+		require.Less(f.t, moveCount, 200, "the moves do not end")
+	}
+	return moveCount
+}
+
+func TestRepairOverfillsARackUntilAnotherHasRoom(t *testing.T) {
+	f := newStripeFixture(t, 20, 5)
+	f.convert(24 * time.Hour)
+	for _, server := range f.Servers() {
+		if server.Rack == "rack0" {
+			f.health[server.ID], f.observations[server.ID] = Dead, Observation{Silence: time.Hour}
+		}
+	}
+	f.settleGroups()
+	require.Zero(t, f.countShardsByRack()["rack0"])
+	clear(f.health)
+	clear(f.observations)
+	f.reportAllShards()
+	require.Equal(t, 2, f.settleGroups())
+	for _, shardCount := range f.countShardsByRack() {
+		require.LessOrEqual(t, shardCount, 3)
+	}
+}
+
+func TestRebalanceMovesMembersToNewServersAndEnds(t *testing.T) {
+	const added = 9
+	f := newStripeFixture(t, added, 1)
+	f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: added})
+	for index := range uint32(20) {
+		if index > 0 {
+			f.volume = f.addSealedVolume(volumeSize, 1+index%8, 1+(index+1)%8, 1+(index+2)%8)
+		}
+		f.convert(24 * time.Hour)
+	}
+	f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_UNDRAIN, Server: added})
+	f.reportAllShards()
+	f.Apply(&metadata.ConfigureCluster{Rebalancing: new(true)})
+	require.NotZero(t, f.settleGroups())
+	require.InDelta(t, 20*6/9.0, f.Server(added).Disks[0].ShardCount, 2)
+	_, isBalanced := f.newPlanner().PlanRebalance()
+	require.True(t, isBalanced)
 }
