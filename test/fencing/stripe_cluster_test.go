@@ -141,10 +141,12 @@ type storedShard struct {
 	locator *protocol.ShardLocator
 }
 
+// listShards returns the paths that the shards have if they were written before any rebuild of the metadata.
 func (v *sealedVolume) listShards() (shards []storedShard) {
-	active := v.getState().Stripe
+	volume := v.getState()
+	active := volume.Stripe
 	for index, member := range active.Members[:stripeclient.GetShardCount(active)] {
-		path := fmt.Sprintf("/data/%s.shard", shard.ID{Stripe: stripeclient.GetID(active), Index: index})
+		path := fmt.Sprintf("/data/%d-%d-0.%s.shard", volume.Id, active.Number, shard.ID{Stripe: stripeclient.GetID(active), Index: index})
 		shards = append(shards, storedShard{v.findServer(member.Address), path, &protocol.ShardLocator{Disk: member.Disk, Stripe: active.Id, Index: member.Index}})
 	}
 	return shards

@@ -307,11 +307,11 @@ func (v *sealedVolume) storeShard(device disk, volume *protocol.Volume) string {
 	require.NoError(v.t, err)
 	store, err := shardstore.Open(device, "/data")
 	require.NoError(v.t, err)
-	writer, err := store.CreateShard(layout.GetShardID(0), layout.BlockCount())
+	writer, err := store.CreateShard(layout.GetShardID(0), shardstore.Origin{Volume: volume.Id, StripeNumber: volume.PendingStripe.Number}, layout.BlockCount())
 	require.NoError(v.t, err)
 	_, err = writer.Write(encoded.blocks[0])
 	require.NoError(v.t, errors.Join(err, writer.Commit(descriptor), writer.Close()))
-	return "/data/" + layout.GetShardID(0).String() + ".shard"
+	return fmt.Sprintf("/data/%d-%d-0.%s.shard", volume.Id, volume.PendingStripe.Number, layout.GetShardID(0))
 }
 
 func TestDrainCopiesAShardAndALostOneIsDecoded(t *testing.T) {
@@ -372,17 +372,11 @@ func TestShardWithACorruptDescriptorIsErasedWithItsStripe(t *testing.T) {
 		damaged := v.listRemoteShards()[0]
 		disks := v.powerOff(damaged.server)
 		v.editFile(disks[0], damaged.path, func(content []byte) []byte { return content[:len(content)-1] })
-		disks[0].SetHook(func(operation vfs.Operation, name string) error { // No rebuild replaces it.
-			if operation == vfs.OperationWrite && strings.HasPrefix(name, damaged.path) {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		v.startReady(damaged.address, disks...)
-		time.Sleep(3 * time.Second)
 		for _, id := range v.ids {
 			v.expect(http.StatusAccepted, http.MethodDelete, v.listReplicaServers()[0], id, "")
 		}
+		v.waitUntil("the volume is dropped", func() bool { return v.getState().IsDropped() })
+		v.startReady(damaged.address, disks...)
 		v.waitUntil("the shards are erased", func() bool { return len(v.listShardFiles()) == 0 })
 	})
 }

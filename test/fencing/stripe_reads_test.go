@@ -137,10 +137,14 @@ func TestIndexReplicaFetchesADamagedManifest(t *testing.T) {
 			return content
 		})
 		v.requireFiles(v.startReady(member.Location.Address, disks...))
-		v.waitUntil("the manifest is written again", func() bool {
+		isIntact := func() bool {
 			content, _ := vfs.ReadFile(disks[0].Clone(), path)
 			return bytes.Equal(content, original)
-		})
+		}
+		v.waitUntil("the manifest is written again", isIntact)
+		v.editFile(disks[0], path, func(content []byte) []byte { return content[1:] })
+		require.NoError(v.t, vfs.WriteFileAtomic(disks[0], "/data/900-5.manifest", []byte("of an erased replica")))
+		v.waitUntil("the scrub has repaired the manifests", func() bool { return isIntact() && len(v.listPaths("of an erased replica")) == 0 })
 	})
 }
 

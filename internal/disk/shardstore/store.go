@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
@@ -38,6 +39,8 @@ type Store struct {
 
 	system    vfs.FS
 	directory string
+	// origins maps the shard.ID of each file that was listed or committed to its Origin.
+	origins sync.Map
 }
 
 // Open returns the store of directory, and removes the files of writers that never committed.
@@ -61,10 +64,6 @@ func New(system vfs.FS, directory string) *Store {
 	return &Store{DisposeFile: func(file vfs.File) { _ = file.Close() }, system: system, directory: directory}
 }
 
-func (s *Store) getPath(id shard.ID) string {
-	return filepath.Join(s.directory, id.String()+shardSuffix)
-}
-
 // ListShardFiles is ListShards without a sync, so a listed shard may not be durable yet.
 func (s *Store) ListShardFiles() (ids []shard.ID, err error) {
 	names, err := s.system.ReadDir(s.directory)
@@ -72,8 +71,8 @@ func (s *Store) ListShardFiles() (ids []shard.ID, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		text, isShard := strings.CutSuffix(name, shardSuffix)
-		if id, isValid := shard.ParseID(text); isShard && isValid {
+		if id, origin, isValid := parseName(name); isValid {
+			s.origins.Store(id, origin)
 			ids = append(ids, id)
 		}
 	}
@@ -130,7 +129,7 @@ func (s *Store) ReadDescriptor(id shard.ID) (descriptor []byte, blockCount int64
 		if err != nil {
 			return err
 		}
-		errFooter := fmt.Errorf("%w: %s has no valid footer at its size of %d bytes", ErrCorrupt, s.getPath(id), size)
+		errFooter := fmt.Errorf("%w: shard %s in %s has no valid footer at its size of %d bytes", ErrCorrupt, id, s.directory, size)
 		if size < footerLength {
 			return errFooter
 		}
@@ -160,17 +159,28 @@ func (s *Store) ReadDescriptor(id shard.ID) (descriptor []byte, blockCount int64
 
 // RemoveShard durably removes a shard, if it exists.
 func (s *Store) RemoveShard(id shard.ID) error {
-	if file, err := s.system.OpenFile(s.getPath(id), 0); err == nil { // Otherwise the removal frees the blocks.
-		defer s.DisposeFile(file)
-	}
-	if err := s.system.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	path, err := s.findPath(id)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.system.SyncDir(s.directory)
+	} else if err != nil {
 		return err
 	}
+	if file, err := s.system.OpenFile(path, 0); err == nil { // Otherwise the removal frees the blocks.
+		defer s.DisposeFile(file)
+	}
+	if err := s.system.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.origins.Delete(id)
 	return s.system.SyncDir(s.directory)
 }
 
 func (s *Store) useFile(id shard.ID, use func(vfs.File) error) error {
-	file, err := s.system.OpenFile(s.getPath(id), vfs.NoReadahead)
+	path, err := s.findPath(id)
+	if err != nil {
+		return err
+	}
+	file, err := s.system.OpenFile(path, vfs.NoReadahead)
 	if err != nil {
 		return err
 	}

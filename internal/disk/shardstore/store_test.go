@@ -34,7 +34,7 @@ func openStore(t testing.TB, system vfs.FS, directory string) *Store {
 }
 
 func writeShard(store *Store, blocks []byte) error {
-	writer, err := store.CreateShard(testID, testBlockCount)
+	writer, err := store.CreateShard(testID, testOrigin, testBlockCount)
 	if err != nil {
 		return err
 	}
@@ -137,13 +137,13 @@ func TestCreateShardRefusesAFullDiskAndASecondWriter(t *testing.T) {
 	system := vfs.NewMemory(1)
 	system.SetCapacity(5 * shard.BlockSize)
 	store := openStore(t, system, "/")
-	if _, err := store.CreateShard(testID, 6); !errors.Is(err, syscall.ENOSPC) {
+	if _, err := store.CreateShard(testID, testOrigin, 6); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("full disk: error %v", err)
 	}
-	if _, err := store.CreateShard(testID, 1); err != nil {
+	if _, err := store.CreateShard(testID, testOrigin, 1); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.CreateShard(testID, 1); !errors.Is(err, fs.ErrExist) {
+	if _, err := store.CreateShard(testID, testOrigin, 1); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second writer: error %v", err)
 	}
 }
@@ -156,7 +156,7 @@ func FuzzShardFile(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		system := vfs.NewMemory(1)
-		if err := vfs.WriteFileAtomic(system, "/"+testID.String()+shardSuffix, content); err != nil {
+		if err := vfs.WriteFileAtomic(system, "/"+formatName(testID, testOrigin), content); err != nil {
 			t.Fatal(err)
 		}
 		store := openStore(t, system, "/")
@@ -167,4 +167,18 @@ func FuzzShardFile(f *testing.F) {
 			t.Errorf("a damaged shard is no longer listed; error %v", err)
 		}
 	})
+}
+
+var testOrigin = Origin{Volume: 4, StripeNumber: 2, RecoveryCount: 1}
+
+func TestNameIsParsedOnlyInItsExactForm(t *testing.T) {
+	name := formatName(testID, testOrigin)
+	if id, origin, isValid := parseName(name); id != testID || origin != testOrigin || !isValid {
+		t.Fatalf("%s has the id %s and the origin %v", name, id, origin)
+	}
+	for _, other := range []string{"0" + name, name + vfs.TemporarySuffix, name[2:], testID.String() + shardSuffix, "4-2.1.data", shardSuffix} {
+		if _, _, isValid := parseName(other); isValid {
+			t.Errorf("%s is taken for a shard", other)
+		}
+	}
 }

@@ -3,7 +3,9 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
@@ -13,19 +15,28 @@ import (
 type Writer struct {
 	store                    *Store
 	id                       shard.ID
+	origin                   Origin
+	path                     string
 	file                     vfs.File
 	blockCount, writtenCount int64
 	isRenamed                bool
 	err                      error
 }
 
-// CreateShard allocates a shard of blockCount blocks. It fails with fs.ErrExist while id has another Writer. The caller must call Close.
-func (s *Store) CreateShard(id shard.ID, blockCount int64) (*Writer, error) {
-	file, err := s.system.OpenFile(s.getPath(id)+vfs.TemporarySuffix, os.O_CREATE|os.O_EXCL)
+// CreateShard allocates a shard of blockCount blocks. One that exists keeps its origin. It fails with fs.ErrExist
+// while id has another Writer with that origin. The caller must call Close.
+func (s *Store) CreateShard(id shard.ID, origin Origin, blockCount int64) (*Writer, error) {
+	if existing, err := s.FindOrigin(id); err == nil {
+		origin = existing
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	path := filepath.Join(s.directory, formatName(id, origin))
+	file, err := s.system.OpenFile(path+vfs.TemporarySuffix, os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: s, id: id, file: file, blockCount: blockCount}
+	writer := &Writer{store: s, id: id, origin: origin, path: path, file: file, blockCount: blockCount}
 	if err := file.Allocate(0, blockCount*shard.BlockSize+footerLength); err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
@@ -82,11 +93,11 @@ func (w *Writer) Commit(descriptor []byte) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	path := w.store.getPath(w.id)
-	if err := w.store.system.Rename(path+vfs.TemporarySuffix, path); err != nil {
+	if err := w.store.system.Rename(w.path+vfs.TemporarySuffix, w.path); err != nil {
 		return err
 	}
 	w.isRenamed = true
+	w.store.origins.Store(w.id, w.origin)
 	return w.store.system.SyncDir(w.store.directory)
 }
 
@@ -94,7 +105,7 @@ func (w *Writer) Commit(descriptor []byte) error {
 func (w *Writer) Close() error {
 	err := w.file.Close()
 	if !w.isRenamed {
-		err = errors.Join(err, w.store.system.Remove(w.store.getPath(w.id)+vfs.TemporarySuffix))
+		err = errors.Join(err, w.store.system.Remove(w.path+vfs.TemporarySuffix))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ type storedShard struct {
 	leaseEnd  time.Time
 }
 
-// origin is what a shard's descriptor says or, if that is corrupt, a listing. The latter has no secret and no digest. It is immutable.
+// origin is what a shard's descriptor says or, if that is corrupt, its name. The latter has no secret and no digest. It is immutable.
 type origin struct {
 	volume, stripeNumber uint32
 	secret, digest       []byte
@@ -153,12 +154,14 @@ func (s *Service) inspectShard(d *disk, id shard.ID) {
 	if err == nil {
 		found, err = d.readOrigin(id)
 	}
-	d.updateShard(id, func(stored *storedShard) {
-		if stored.sizeBytes = max(stored.sizeBytes, sizeBytes); stored.origin == nil {
-			stored.origin = found
-		}
-	})
 	s.recordReadError(d, id, err)
+	named, nameErr := d.store.FindOrigin(id)
+	d.updateShard(id, func(stored *storedShard) {
+		if found == nil && stored.isCorrupt && nameErr == nil {
+			found = &origin{volume: named.Volume, stripeNumber: named.StripeNumber, recoveryCount: named.RecoveryCount, blockCount: maxBlockCount}
+		}
+		stored.sizeBytes, stored.origin = max(stored.sizeBytes, sizeBytes), cmp.Or(stored.origin, found)
+	})
 }
 
 func (d *disk) readOrigin(id shard.ID) (*origin, error) {

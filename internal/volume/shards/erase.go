@@ -58,11 +58,8 @@ func (s *Service) listUnlistedShards(d *disk) map[shard.ID]*origin {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for id, stored := range d.shards {
-		if assigned, isAssigned := current.shardsByDisk[d.ID()][id]; stored.origin != nil && !isAssigned {
+		if _, isAssigned := current.shardsByDisk[d.ID()][id]; stored.origin != nil && !isAssigned {
 			unlisted[id] = stored.origin
-		} else if stored.origin == nil && stored.isCorrupt && isAssigned {
-			stored.origin = &origin{volume: assigned.volume, stripeNumber: assigned.stripeNumber, blockCount: maxBlockCount, recoveryCount: current.recoveryCount}
-			d.shards[id] = stored
 		} else if stored.origin != nil && stored.origin.recoveryCount != current.recoveryCount {
 			confirmed := *stored.origin
 			confirmed.recoveryCount, stored.origin = current.recoveryCount, &confirmed

@@ -21,7 +21,7 @@ type member struct {
 }
 
 type assignedShard struct {
-	volume, stripeNumber uint32
+	volume uint32
 	// digest is empty while the stripe is pending.
 	digest []byte
 }
@@ -56,7 +56,7 @@ func (m *membership) addMember(group *protocol.ShardGroup, placed *protocol.Shar
 	for _, listed := range group.Stripes {
 		id := shard.ID{Index: int(placed.Index)}
 		copy(id.Stripe[:], listed.Id)
-		m.shardsByDisk[placed.Disk][id], added.shards = assignedShard{listed.Volume, listed.Number, listed.DescriptorDigest}, append(added.shards, id)
+		m.shardsByDisk[placed.Disk][id], added.shards = assignedShard{listed.Volume, listed.DescriptorDigest}, append(added.shards, id)
 	}
 	m.members = append(m.members, added)
 }

@@ -82,7 +82,7 @@ func (s *Service) rebuildShard(ctx context.Context, d *disk, id shard.ID) error 
 	if err != nil {
 		return err
 	}
-	w, err := d.beginWrite(id, volumeID, 0, descriptor.BlockCount())
+	w, err := d.beginWrite(id, s.newFileOrigin(volumeID, placement), 0, descriptor.BlockCount())
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,9 @@ const scrubBlockCount = 64
 // runScrubs verifies every block of the disk's shards repeatedly. A corrupt one has its shard rebuilt.
 func (s *Service) runScrubs(ctx context.Context, d *disk) {
 	maintenance.RepeatScrubs(ctx, d.Disk.Disk, func() {
+		if err := s.manager.ScrubManifests(ctx, d.Disk); err != nil && ctx.Err() == nil && d.Err() == nil {
+			s.config.Logger.Warn("scrub the manifests", "disk", d.Directory(), "error", err)
+		}
 		// In random order, no shard is left out on a server that restarts more often than it finishes a pass.
 		ids := d.listShards()
 		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
@@ -25,6 +28,10 @@ func (s *Service) runScrubs(ctx context.Context, d *disk) {
 }
 
 func (s *Service) scrubShard(ctx context.Context, d *disk, id shard.ID) error {
+	if stored, _ := d.getShard(id); stored.origin == nil {
+		s.inspectShard(d, id) // The first attempt may have lacked a descriptor or memory.
+		d.wakeErasure.Notify()
+	}
 	stored, _ := d.getShard(id)
 	if !stored.isIntact(nil) {
 		return nil

@@ -42,8 +42,8 @@ type pendingWrite struct {
 }
 
 // beginWrite fails while the shard has another write. Only a rebuild may replace a shard. The result is locked.
-func (d *disk) beginWrite(id shard.ID, volume uint32, writerID uint64, blockCount int64) (*pendingWrite, error) {
-	w := &pendingWrite{id: id, volume: volume, writerID: writerID, blockCount: blockCount}
+func (d *disk) beginWrite(id shard.ID, origin shardstore.Origin, writerID uint64, blockCount int64) (*pendingWrite, error) {
+	w := &pendingWrite{id: id, volume: origin.Volume, writerID: writerID, blockCount: blockCount}
 	w.mutex.Lock()
 	d.mutex.Lock()
 	stored, exists := d.shards[id]
@@ -55,7 +55,7 @@ func (d *disk) beginWrite(id shard.ID, volume uint32, writerID uint64, blockCoun
 	d.mutex.Unlock()
 	err := d.ReserveSpace(blockCount * shard.BlockSize)
 	if err == nil {
-		if w.writer, err = d.store.CreateShard(id, blockCount); err != nil {
+		if w.writer, err = d.store.CreateShard(id, origin, blockCount); err != nil {
 			d.AdjustUsedSpace(-blockCount * shard.BlockSize)
 		}
 	}
@@ -162,10 +162,11 @@ func (s *Service) lockWrite(ctx context.Context, d *disk, id shard.ID, request *
 		return nil, fmt.Errorf("the writer %d or the block count %d is invalid", request.Writer, request.BlockCount)
 	}
 	if request.FirstBlock == 0 {
-		if err := s.admitWrite(ctx, d, id, request); err != nil {
+		pending, err := s.admitWrite(ctx, d, id, request)
+		if err != nil {
 			return nil, err
 		}
-		return d.beginWrite(id, request.Volume, request.Writer, int64(request.BlockCount))
+		return d.beginWrite(id, s.newFileOrigin(request.Volume, pending), request.Writer, int64(request.BlockCount))
 	}
 	d.mutex.Lock()
 	w := d.writes[id]
@@ -177,20 +178,25 @@ func (s *Service) lockWrite(ctx context.Context, d *disk, id shard.ID, request *
 	return w, nil
 }
 
-// admitWrite returns nil if the metadata has the shard's stripe as pending, with d as its member.
-func (s *Service) admitWrite(ctx context.Context, d *disk, id shard.ID, request *protocol.WriteShardRequest) error {
+// newFileOrigin takes a stripe that the current log has.
+func (s *Service) newFileOrigin(volume uint32, placement *protocol.Stripe) shardstore.Origin {
+	return shardstore.Origin{Volume: volume, StripeNumber: placement.Number, RecoveryCount: s.config.Witness.GetRecoveryCount()}
+}
+
+// admitWrite returns the shard's stripe if the metadata has that as pending, with d as its member.
+func (s *Service) admitWrite(ctx context.Context, d *disk, id shard.ID, request *protocol.WriteShardRequest) (*protocol.Stripe, error) {
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	for {
 		volumes, err := s.session.FindVolumes(ctx, []uint32{request.Volume})
 		if volume := volumes[request.Volume]; volume.GetEpoch() >= request.Epoch {
 			if !isMember(volume.GetPendingStripe(), d, id) {
-				return fmt.Errorf("disk %016x is no member for shard %s of the pending stripe of volume %d", d.ID(), id, request.Volume)
+				return nil, fmt.Errorf("disk %016x is no member for shard %s of the pending stripe of volume %d", d.ID(), id, request.Volume)
 			}
-			return nil
+			return volume.PendingStripe, nil
 		}
 		if !async.Sleep(ctx, metaclient.HeartbeatInterval/10) {
-			return errors.Join(fmt.Errorf("%s has not learned of epoch %d of volume %d", s.session.Address(), request.Epoch, request.Volume), err)
+			return nil, errors.Join(fmt.Errorf("%s has not learned of epoch %d of volume %d", s.session.Address(), request.Epoch, request.Volume), err)
 		}
 	}
 }
