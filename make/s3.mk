@@ -9,6 +9,16 @@ fuzz-s3: ## Fuzz the parsers of the S3 API, for FUZZ_TIME each
 		go test ./internal/api/s3/$${target%:*} -run '^$$' -fuzz $${target#*:} -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s || exit; \
 	done
 
+S3_LOAD = go test ./test/s3load -run '^$$' -benchtime 1x -timeout 30m
+
 .PHONY: bench-s3
-bench-s3: ## Measure the rate of S3 requests, and their CPU time by role (20 GB in TMPDIR)
-	go test -run '^$$' -bench Requests -benchtime 3s ./test/s3
+bench-s3: ## Measure the rate of S3 requests, and their CPU time by role (60 GB in TMPDIR)
+	$(S3_LOAD) -bench Smalti
+
+.PHONY: bench-s3-faults
+bench-s3-faults: ## Measure the latency of 40,000 PUTs/s while a node of each role is paused, killed or partitioned (needs root and nft)
+	SMALTI_TEST_PRIVILEGED=1 $(S3_LOAD) -bench Faults
+
+.PHONY: compare-s3
+compare-s3: ## Run bench-s3 beside MinIO, Garage and SeaweedFS (needs root, minio, garage, weed and etcd)
+	SMALTI_TEST_PRIVILEGED=1 $(S3_LOAD) -bench 'Smalti|MinIO|Garage|SeaweedFS'
