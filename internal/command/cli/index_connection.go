@@ -55,7 +55,7 @@ func (s *session) waitUntilIndexArchived(ctx context.Context, admin *AdminComman
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	result, err := s.readArchivedState(ctx)
-	if err != nil || result.State.HistoryId == 0 && result.State.ParentHistoryId == 0 { // The archive starts with the first bucket.
+	if err != nil || result.State.HistoryId == 0 && result.State.ParentHistoryId == 0 { // The archive starts with the first bucket or upload.
 		return err
 	}
 	cluster, err := openClient(&admin.Connection)

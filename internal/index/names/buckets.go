@@ -37,15 +37,20 @@ func (v *view) readBucketConfig(id uint64) *schema.BucketConfig {
 	return config
 }
 
+// startHistory starts the archive of a new index. After a restore, reportNode does that.
+func (t *transaction) startHistory() {
+	if t.state.HistoryId == 0 && t.state.ParentHistoryId == 0 {
+		t.state.HistoryId = t.state.TimeMs
+	}
+}
+
 func (t *transaction) createBucket(operation *schema.CreateBucket, result *schema.OperationResult) schema.Status {
 	nameKey, nameRow := makeBucketNameKey(operation.Name), &schema.BucketName{}
 	if t.readRow(nameKey, nameRow) {
 		result.Id = nameRow.BucketId
 		return schema.Status_ALREADY_EXISTS
 	}
-	if t.state.HistoryId == 0 && t.state.ParentHistoryId == 0 {
-		t.state.HistoryId = t.state.TimeMs
-	}
+	t.startHistory()
 	id := t.issueID()
 	t.writeRow(nameKey, &schema.BucketName{BucketId: id})
 	t.writeRow(makeBucketKey(id), &schema.Bucket{Id: id, Name: operation.Name, Region: operation.Region, Version: id, CreateTimeMs: t.state.TimeMs})

@@ -102,6 +102,7 @@ func (t *transaction) createUpload(operation *schema.CreateUpload, result *schem
 	if operation.TokenUse != nil && !t.countTokenUse(operation.TokenUse) {
 		return schema.Status_LIMIT_EXCEEDED
 	}
+	t.startHistory()
 	result.UploadId = append(binary.BigEndian.AppendUint64(nil, t.issueID()), operation.Nonce...)
 	upload := &schema.Upload{Id: result.UploadId, CreateTimeMs: t.state.TimeMs, Multipart: target, Resumable: operation.Resumable}
 	if target == nil {

@@ -290,7 +290,7 @@ type State struct {
 	Settings        *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	Holds           []*Hold   `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Distinguishes the sequences of this index from those before a restore, in the archive. It is the log
-	// time of the first bucket, or the first one after the restore, and 0 before that.
+	// time of the first bucket or upload, or the first one after the restore, and 0 before that.
 	HistoryId int64 `protobuf:"varint,10,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The history that was restored, or 0.
 	ParentHistoryId int64 `protobuf:"varint,11,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
