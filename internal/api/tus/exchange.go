@@ -40,7 +40,7 @@ func (e *exchange) recordError(err error) error {
 
 func (e *exchange) Read(buffer []byte) (int, error) {
 	count, err := e.body.Read(buffer)
-	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
+	if err != io.EOF { // A wrapped io.EOF is a truncation.
 		e.bodyErr = err
 	}
 	return count, err

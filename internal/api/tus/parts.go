@@ -1,11 +1,12 @@
 package tus
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
@@ -19,31 +20,57 @@ const (
 )
 
 // WriteChunk saves source as parts. tusd ends source with io.EOF after any error, so a disconnect saves the rest too.
+// While memory permits, a part is received and saved during the save of the previous one.
 func (u *upload) WriteChunk(_ context.Context, _ int64, source io.Reader) (int64, error) {
-	for {
-		part := &partReader{source: source, buffers: u.store.Buffers, deadline: time.Now().Add(maxPartAge)}
-		if err := u.savePart(part); err != nil || part.isLast {
-			return u.exchange.savedSize, u.exchange.recordError(err)
+	previous := &partSave{done: make(chan struct{})}
+	close(previous.done)
+	for isLast := false; !isLast; {
+		reader := &partReader{source: source, buffers: u.store.Buffers, deadline: time.Now().Add(maxPartAge)}
+		part, current := u.store.Buffers.NewContent(-1), &partSave{done: make(chan struct{})}
+		readErr := part.Fill(reader, maxPartSize)
+		go func(previous *partSave) {
+			defer close(current.done)
+			if current.err = u.savePart(part, previous); current.err == nil && !errors.Is(readErr, io.EOF) {
+				current.err = convertClusterError(readErr)
+			}
+		}(previous)
+		awaited := previous
+		// A slow client gains nothing from an overlap, and would learn of a failure only after its next part.
+		if readErr != nil || !u.store.Buffers.HasRoom(bufferpool.ShareOptional) {
+			awaited = current
 		}
+		previous, isLast = current, awaited.wait() != nil || reader.isLast
 	}
+	err := previous.wait()
+	return u.exchange.savedSize, u.exchange.recordError(err)
 }
 
-func (u *upload) savePart(part *partReader) error {
-	body, err := payload.NewReader(part, payload.Expectation{Size: -1, MaxSize: maxPartSize})
+// partSave is the outcome of one part. It ends after those of all earlier parts, and repeats their error.
+type partSave struct {
+	done chan struct{}
+	err  error
+}
+
+func (s *partSave) wait() error {
+	<-s.done
+	return s.err
+}
+
+// savePart releases part, and appends its file once previous has succeeded.
+func (u *upload) savePart(part *bufferpool.Content, previous *partSave) error {
+	if part.Size() == 0 {
+		part.Release()
+		return previous.wait()
+	}
+	file, err := u.store.files.SaveFile(u.store.ctx, io.NewSectionReader(part, 0, int64(part.Size())))
+	part.Release()
+	if err = cmp.Or(previous.wait(), convertClusterError(err)); err == nil {
+		err = u.appendPart(&schema.Content{FileId: file.ID, Size: uint64(file.Size)})
+	}
 	if err != nil {
-		return err
+		u.store.files.ReleaseFile(file)
 	}
-	var appendErr error
-	err = u.store.parts.SaveContent(u.store.ctx, body, func(saved *schema.Content) error {
-		if saved.Size > 0 {
-			appendErr = u.appendPart(saved)
-		}
-		return appendErr
-	})
-	if appendErr != nil {
-		return appendErr
-	}
-	return convertClusterError(err)
+	return err
 }
 
 func (u *upload) appendPart(saved *schema.Content) error {
@@ -59,7 +86,7 @@ func (u *upload) appendPart(saved *schema.Content) error {
 	return nil
 }
 
-// partReader reads one part from source.
+// partReader reads from source, and returns io.EOF if its part ends below maxPartSize.
 type partReader struct {
 	source   io.Reader
 	buffers  *bufferpool.Budget
@@ -70,12 +97,12 @@ type partReader struct {
 }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer[:min(len(buffer), maxPartSize-r.size)])
+	count, err := r.source.Read(buffer)
 	r.size += count
 	if r.isLast = err != nil; r.isLast {
 		return count, err
 	}
-	if r.size == maxPartSize || r.size >= minPartSize && (time.Now().After(r.deadline) || !r.buffers.HasRoom(bufferpool.ShareOptional)) {
+	if r.size >= minPartSize && r.size < maxPartSize && (time.Now().After(r.deadline) || !r.buffers.HasRoom(bufferpool.ShareOptional)) {
 		return count, io.EOF
 	}
 	return count, nil

@@ -38,7 +38,9 @@ type store struct {
 	// ctx outlives the requests, so that a part or a copy is saved although its client has disconnected.
 	ctx    context.Context
 	cancel context.CancelFunc
-	parts  *objects.Store
+	// files saves parts, and parts reads them.
+	files *content.Store
+	parts *objects.Store
 	// copies is keyed by upload id.
 	copies        singleflight.Group
 	finishedCount prometheus.Counter
@@ -46,10 +48,9 @@ type store struct {
 
 func newStore(config Config) *store {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &store{Config: config, ctx: ctx, cancel: cancel, parts: objects.NewStore(objects.Config{
-		Index: config.Index, Files: content.NewStore(config.Client.WithCollection(protocol.UploadCollection), config.Index),
-		UploadBuffers: config.Buffers, IndexTimeout: config.IndexTimeout,
-	})}
+	files := content.NewStore(config.Client.WithCollection(protocol.UploadCollection), config.Index)
+	parts := objects.NewStore(objects.Config{Index: config.Index, Files: files, IndexTimeout: config.IndexTimeout})
+	return &store{Config: config, ctx: ctx, cancel: cancel, files: files, parts: parts}
 }
 
 func (s *store) selectClass(target *schema.ResumableTarget) *client.Client {

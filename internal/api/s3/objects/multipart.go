@@ -71,7 +71,7 @@ func (s *Session) PutPart(ctx context.Context, upload UploadPath, number uint32,
 	if err := body.RequireChecksum(state.Upload.Multipart.Checksum.GetAlgorithm()); err != nil {
 		return nil, err
 	}
-	err = s.store.SaveContent(ctx, body, func(saved *schema.Content) error {
+	err = s.store.saveContent(ctx, body, func(saved *schema.Content) error {
 		result, _, err := s.updateBucket(ctx, upload.Bucket, func(bucketID uint64) *schema.Operation {
 			return &schema.Operation{Kind: &schema.Operation_PutPart{PutPart: &schema.PutPart{Upload: upload.newRef(bucketID), Number: number, Content: saved}}}
 		})

@@ -34,7 +34,7 @@ func (s *Session) PutObject(ctx context.Context, write Write, body *payload.Read
 	if err := s.runInBucket(ctx, write.Bucket, permitWrite, func(*Bucket) error { return nil }); err != nil {
 		return object, err
 	}
-	err = s.store.SaveContent(ctx, body, func(saved *schema.Content) error {
+	err = s.store.saveContent(ctx, body, func(saved *schema.Content) error {
 		result, bucket, err := s.updateBucket(ctx, write.Bucket, func(bucketID uint64) *schema.Operation {
 			return &schema.Operation{Kind: &schema.Operation_PutObject{PutObject: &schema.PutObject{
 				BucketId: bucketID, Name: write.Key, Condition: write.Condition, Content: saved, Metadata: write.Metadata, Tags: write.Tags,
@@ -48,8 +48,8 @@ func (s *Session) PutObject(ctx context.Context, write Write, body *payload.Read
 	return object, err
 }
 
-// SaveContent saves body as a claimed file, and passes it to nameContent. If that fails, the claim is released.
-func (s *Store) SaveContent(ctx context.Context, body *payload.Reader, nameContent func(*schema.Content) error) error {
+// saveContent saves body as a claimed file, and passes it to nameContent. If that fails, the claim is released.
+func (s *Store) saveContent(ctx context.Context, body *payload.Reader, nameContent func(*schema.Content) error) error {
 	file, err := s.saveFile(ctx, body)
 	if err != nil {
 		return err
