@@ -97,6 +97,9 @@ func (s *claimedIDs) assignAhead(ctx context.Context) (target, error) {
 	return next, nil
 }
 
+// shouldPrefetch includes photos, because a claim of their own would double their commands in the name index.
+func (s *claimedIDs) shouldPrefetch(body *source) bool { return body.isHedgeable() }
+
 func (s *claimedIDs) discardVolume(volume uint32) { s.prefetcher.discardVolume(volume) }
 
 // abandon does nothing, because Upload releases the ids.

@@ -42,10 +42,14 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 type idSource interface {
 	assign(context.Context) (target, error)
 	assignAhead(context.Context) (target, error)
+	// shouldPrefetch reports whether the first id of body comes from assignAhead.
+	shouldPrefetch(body *source) bool
 	// discardVolume drops the prefetched ids of a volume that has failed an upload.
 	discardVolume(volume uint32)
 	abandon(id fileid.ID, token string, body *source)
 }
+
+func (c *Client) shouldPrefetch(body *source) bool { return body.isInline() }
 
 func (c *Client) discardVolume(volume uint32) { c.prefetcher.discardVolume(volume) }
 
@@ -63,7 +67,7 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 		isSent bool
 	)
 	assign := ids.assign
-	if body.isInline() {
+	if ids.shouldPrefetch(body) {
 		assign = ids.assignAhead
 	}
 	isRetryable := func(err error) bool {
