@@ -36,7 +36,7 @@ func (u *upload) WriteChunk(_ context.Context, _ int64, source io.Reader) (int64
 		}(previous)
 		awaited := previous
 		// A slow client gains nothing from an overlap, and would learn of a failure only after its next part.
-		if readErr != nil || !u.store.Buffers.HasRoom(bufferpool.ShareOptional) {
+		if reader.size < maxPartSize || !u.store.Buffers.HasRoom(bufferpool.ShareOptional) {
 			awaited = current
 		}
 		previous, isLast = current, awaited.wait() != nil || reader.isLast
@@ -86,7 +86,7 @@ func (u *upload) appendPart(saved *schema.Content) error {
 	return nil
 }
 
-// partReader reads from source, and returns io.EOF if its part ends below maxPartSize.
+// partReader reads one part from source.
 type partReader struct {
 	source   io.Reader
 	buffers  *bufferpool.Budget
@@ -97,12 +97,12 @@ type partReader struct {
 }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
+	count, err := r.source.Read(buffer[:min(len(buffer), maxPartSize-r.size)])
 	r.size += count
 	if r.isLast = err != nil; r.isLast {
 		return count, err
 	}
-	if r.size >= minPartSize && r.size < maxPartSize && (time.Now().After(r.deadline) || !r.buffers.HasRoom(bufferpool.ShareOptional)) {
+	if r.size == maxPartSize || r.size >= minPartSize && (time.Now().After(r.deadline) || !r.buffers.HasRoom(bufferpool.ShareOptional)) {
 		return count, io.EOF
 	}
 	return count, nil
