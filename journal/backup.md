@@ -69,10 +69,19 @@ Files of the object collection that no row names get tombstones, so unfinished u
 Retention counts from the run that finds a delete, since the cluster keeps no time of a delete. That is also why `--deleted-since` may save too many files, never too few.
 A file that the cluster knows neither as saved nor as deleted stays live in the backup: an absence is no evidence of a delete.
 
+## Rates
+
+The goal for photos was 80% of the slower side. It holds over a link of 1 Gbit/s, and not over loopback, where the baseline only sends one buffer again and again, and the backup also reads and encrypts on the same busy cores.
+With `--max-rate` out of the way, at a load of 31 to 42, 16 writers reached 44–46% of plain `PutObject` calls (1.3–1.6 GB/s), and 32 writers 52–58%. The default stays at 16, which halves the memory. No profile was taken.
+
+The p99 of uploads, alone and during a backup, in ms, at a load of 34 to 45: 8.0 and 8.2, 3.4 and 16.3, 9.8 and 8.9, 7.4 and 10.1, 9.8 and 9.7, 6.2 and 4.1, 4.5 and 8.9, 6.3 and 6.5, 6.3 and 7.3, 5.2 and 7.3.
+The two pairs above the goal of +50% have the two lowest baselines, so they may be noise. That needs an idle machine, and real disks.
+
 ## Mistakes
 
 - Full disks make an upload fail as "sealed". The restore took that for a closed volume, and `--skip-damaged` would have given its files up. The simulator found it. Only a refused token now means that.
 - A run that overlapped a later one found objects erased, and reported damage. The simulator found that too. It now checks for a newer manifest first.
 - An export caught up with the log before the volume's confirmation, so it could miss the deletes that the replicas repeat. It now catches up again.
+- During a restore, `smalti status` advised a rebuild or a waiver for the incomplete volumes, either of which would have ended the restore.
 - A rebuild of a restored cluster visited each of the 16 million unused ids.
 - An import can publish a map whose parts were saved after the run had passed their volumes. A run now repeats the import volumes whose maps have changed.
