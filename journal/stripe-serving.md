@@ -60,3 +60,25 @@ The guess was that the repair rate and the wait for an idle disk would suffice, 
 
 An upload waits for two of three replicas, which hides one busy disk. A pass over a stripe starts its reads on 10 or 14 disks at the same instant, so it hides none.
 The last step lengthens the verification from 3.6 s to 28 s, beside 21 s of encoding. It also ends a flow of 450 MB/s into one server. The shortest phases have only 300 to 500 uploads, from one seed.
+
+## Unthrottled
+
+One volume of 255 files of 4.2 MB, 18 volume servers in six racks on one machine, all data in memory, RS(10,4). The runs alternate. Other work kept 42 to 64 threads runnable on the 32 cores, so the times are upper bounds.
+
+| Seconds, and CPU seconds of the servers | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| SeaweedFS 4.18, `ec.encode` with its distribution of the shards | 6.5, 8.8 | 8.0, 9.8 | 8.6, 11.4 |
+| **From `admin encode` to the end of the verification** | 3.1, 7.8 | 1.9, 8.0 | 2.3, 8.5 |
+| Of that, encoding and verification | 1.2 and 1.5 | 0.6 and 0.8 | 0.8 and 0.9 |
+| Rebuild of one shard of 107 MB | 0.85, 1.9 | 0.52, 2.4 | 0.60, 1.8 |
+
+Three earlier runs, with 74 to 98 runnable threads, took 3.2 to 5.5 s. The gain is from parallelism, not from less CPU. SeaweedFS's `ec.rebuild` rebuilt nothing in this setup, and the cause was not found, so the last row has no comparison.
+
+## What the simulation found
+
+| Fault | Result | Change |
+|---|---|---|
+| All disks are full | Other frames used up the catalog's reserve, and deletes got 503 | Three quarters of it are only for the tombstones of index replicas. That is about 2,700 deletes for each disk. A preallocated slot for each file would have no limit, but would be a second store of tombstones for every rebuild to read |
+| A shard's footer is damaged, and its stripe is then replaced | Nothing said whose shard it was, so it stayed, with the bytes of deleted files | The first fix took the volume from the server's listing, and missed a shard that was damaged after its removal. The file name now has the volume and the stripe's number |
+| One row is corrupt in too many shards while a retired full replica is down | That replica was kept, but its files got 503 | It offers the files that no replica can read. Index replicas copy those to their stores, and a re-encoding ends the damage |
+| A manifest file is damaged under a running server | Only the next start noticed | The scrub reads it |
