@@ -123,7 +123,8 @@ func GetBubbleUnixNano() int64 { return getg().bubble.now }
 // context's children. So a heap object is hashed by a random identity, which it gets at its first use as a key.
 type objectIdentity struct{ address, identity uintptr }
 
-const identityTableBits = 18
+// identityTableBits bounds the objects that become keys between two collections. One seed in about 1,500 exceeded 18.
+const identityTableBits = 20
 
 var (
 	identityTables      [2][1 << identityTableBits]objectIdentity
