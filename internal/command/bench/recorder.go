@@ -65,6 +65,18 @@ func (t *tally) summarize(duration time.Duration) Summary {
 	}
 }
 
+func (t *tally) countByMillisecond() map[int64]int64 {
+	counts := map[int64]int64{}
+	if t.latencies != nil {
+		for _, bar := range t.latencies.Distribution() {
+			if bar.Count > 0 {
+				counts[(bar.To+999)/1000] += bar.Count
+			}
+		}
+	}
+	return counts
+}
+
 // series is the record of one operation.
 type series struct {
 	total     tally
@@ -143,6 +155,7 @@ func (r *recorder) buildReport(seed uint64, duration time.Duration) *Report {
 		for index := range min(len(record.intervals), int((duration+r.interval-1)/r.interval)) {
 			result.Timeline = append(result.Timeline, Interval{
 				Second: (time.Duration(index) * r.interval).Seconds(), Summary: record.intervals[index].summarize(r.interval),
+				Histogram: record.intervals[index].countByMillisecond(),
 			})
 		}
 		report.Results = append(report.Results, result)

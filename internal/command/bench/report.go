@@ -38,6 +38,8 @@ type Summary struct {
 type Interval struct {
 	Second float64 `json:"second"`
 	Summary
+	// Histogram counts the successes by their latency in milliseconds, rounded up. The histograms of several generators can be added.
+	Histogram map[int64]int64 `json:"histogram"`
 }
 
 // Result describes one kind of operation.
