@@ -33,22 +33,27 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 
 // wouldTakeDisk reports whether request would take a disk from server, which has another address.
 func wouldTakeDisk(request *protocol.RegisterRequest, server *metadata.Server, disk uint64) bool {
-	return server.Location.Address != request.Location.GetAddress() && server.HasDisk(disk) && !request.FindOffer(disk).GetWasGranted()
+	return server.HasDisk(disk) && server.Location.Address != request.Location.GetAddress() && !request.FindOffer(disk).GetWasGranted()
+}
+
+// listOwners returns the servers from which request would take a disk. Only those are checked for their liveness, whose
+// lock the log's goroutine takes for each heartbeat. See journal/two-thousand-servers.md.
+func (s *Server) listOwners(request *protocol.RegisterRequest) []*metadata.Server {
+	return slices.DeleteFunc(s.state.Servers(), func(server *metadata.Server) bool {
+		return !slices.ContainsFunc(request.Disks, func(status *protocol.DiskStatus) bool { return wouldTakeDisk(request, server, status.Disk) })
+	})
 }
 
 // areOwnersKnown reports whether the reachability of each server from which request would take a disk is known.
 func (s *Server) areOwnersKnown(request *protocol.RegisterRequest) bool {
-	return !slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool {
-		return !s.liveness.IsKnown(server.ID) &&
-			slices.ContainsFunc(request.Disks, func(status *protocol.DiskStatus) bool { return wouldTakeDisk(request, server, status.Disk) })
-	})
+	return !slices.ContainsFunc(s.listOwners(request), func(server *metadata.Server) bool { return !s.liveness.IsKnown(server.ID) })
 }
 
 // removeDisksInUse removes from request, and returns, the disks that it would take from a server that
 // sends heartbeats from another address. Safety does not depend on this: it only keeps an outdated
 // copy of a disk from displacing the original.
 func (s *Server) removeDisksInUse(request *protocol.RegisterRequest) (disksInUse []*protocol.DiskInUse) {
-	for _, server := range s.state.Servers() {
+	for _, server := range s.listOwners(request) {
 		if !s.liveness.IsRunning(server.ID) {
 			continue
 		}

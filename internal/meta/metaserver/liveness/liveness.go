@@ -116,7 +116,7 @@ func (t *Tracker) isCurrent(now time.Time) bool { return now.Sub(t.catchUpTime) 
 func (t *Tracker) recordContact(server uint32, slot uint64, version metadata.Version, leaving bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.contacts[server]
+	previous, isListed := t.contacts[server]
 	if version == previous.version {
 		return // A node that resumes commits the hedged duplicates of old heartbeats.
 	}
@@ -130,7 +130,10 @@ func (t *Tracker) recordContact(server uint32, slot uint64, version metadata.Ver
 		next.time = now
 	}
 	t.contacts[server] = next
-	t.horizon.Store(nil)
+	// A heartbeat above the applied index leaves the horizon unchanged. Computing it sorts all servers, while the log's goroutine waits.
+	if !isListed || slot <= t.state.Index() {
+		t.horizon.Store(nil)
+	}
 }
 
 // getHorizon returns the slot after which a quarter of the servers have sent missedHeartbeatCount
