@@ -78,6 +78,7 @@ type lane struct {
 
 	lastCommit  commit        // kept for entries that arrive after it
 	fetchStart  Slot          // of the last fetch, until its reply
+	backlogEnd  Slot          // a peer has chosen the lane up to here, and one fetch reply did not reach that
 	nextFetchAt time.Duration // no new fetch starts earlier
 	fetches     sentRequest   // until their replies
 	busyUntil   time.Duration // shortly after the lane's last batch

@@ -75,9 +75,15 @@ func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
 	if reply.entries[0].First == lane.fetchStart {
 		lane.fetchStart, lane.nextFetchAt = 0, c.now
 		if lane.firstUnchosen < reply.firstUnchosen {
+			lane.backlogEnd = reply.firstUnchosen
 			c.startFetch(lane, from, c.timing.timeout) // the next reply will be full, so it gets more time
 		}
 	}
+}
+
+// IsCatchingUp reports whether a lane lacks more chosen entries than one fetch returns.
+func (c *Core) IsCatchingUp() bool {
+	return slices.ContainsFunc(c.lanes, func(lane *lane) bool { return lane.firstUnchosen < lane.backlogEnd })
 }
 
 // storeFetched extends the lane's chosen prefix over entries, unless there is a gap before them.

@@ -157,9 +157,9 @@ func (c *Core) isRejoinDue() bool {
 	return lane.leader == nil && c.now >= c.rejoin.notBefore && lane.firstUnchosen > c.rejoin.afterSlot
 }
 
-// isCaughtUp reports whether this node is within α/2 of its peers.
+// isCaughtUp reports whether this node has fetched its backlog, and is within α/2 of its peers.
 func (c *Core) isCaughtUp(reports []report) bool {
-	return !slices.ContainsFunc(reports, func(report report) bool {
+	return !c.IsCatchingUp() && !slices.ContainsFunc(reports, func(report report) bool {
 		prefixEnd := noLimit
 		for _, state := range report.lanes {
 			prefixEnd = min(prefixEnd, state.firstUnchosen)

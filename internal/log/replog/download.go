@@ -41,8 +41,11 @@ type missingRange struct {
 	offset int64
 }
 
-// isFarBehind reports whether the node is copying a snapshot, so that requests should fail at once.
-func (n *Node) isFarBehind() bool { return n.download != nil && n.download.step == stepChunks }
+// isFarBehind reports whether the node is copying a snapshot or a backlog of entries, so that requests should fail at once.
+// A request that waited for that would be late, and its caller would send it to other nodes as well.
+func (n *Node) isFarBehind() bool {
+	return n.download != nil && n.download.step == stepChunks || n.core.IsCatchingUp()
+}
 
 // requireSnapshot starts a download unless one is running.
 func (n *Node) requireSnapshot(minIndex uint64) {

@@ -25,7 +25,7 @@ var (
 	ErrOverloaded = rpc.Errorf(rpc.Unavailable, "replicated log is overloaded")
 
 	errStopped        = fmt.Errorf("%w: this node has stopped", ErrUnavailable)
-	errFarBehind      = fmt.Errorf("%w: this node is downloading a snapshot", ErrUnavailable)
+	errFarBehind      = fmt.Errorf("%w: this node is catching up with the others", ErrUnavailable)
 	errOutcomeUnknown = fmt.Errorf("%w: a snapshot hides the outcome of the proposal", ErrUnavailable)
 )
 
