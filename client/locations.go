@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -73,11 +74,16 @@ const unresponsiveEntryLifetime = 5 * time.Second
 // slowCallDelay leaves time for a lookup and another call within the promised second.
 const slowCallDelay = 600 * time.Millisecond
 
+// maxRefreshCount bounds the lookups in progress that replace a list which may still be right. Without it, a zone's outage or
+// slow metadata nodes would add a lookup to most reads. See journal/two-thousand-servers.md.
+const maxRefreshCount = 4
+
 // locationCache maps volume ids to replicas. A server without the volume answers Misdirected,
 // but one that was drained and stopped does not answer, so its entries expire.
 type locationCache struct {
-	mutex   sync.RWMutex
-	volumes map[uint32]locationEntry
+	mutex        sync.RWMutex
+	volumes      map[uint32]locationEntry
+	refreshCount atomic.Int32
 
 	hotFiles hotFiles
 }
@@ -86,24 +92,48 @@ type locationEntry struct {
 	// repeated has the list twice in a row, so that every rotation is a subslice.
 	repeated []*rpc.Client
 	storedAt time.Time
+	// hasFailed is set after a call to these replicas has failed.
+	hasFailed bool
 }
 
+func (e locationEntry) isSuspect() bool {
+	return e.hasFailed || slices.ContainsFunc(e.repeated, func(replica *rpc.Client) bool { return !replica.IsResponsive() }) &&
+		time.Since(e.storedAt) > unresponsiveEntryLifetime
+}
+
+// get returns nil unless a list is cached, and is not suspect.
 func (l *locationCache) get(volume uint32) []*rpc.Client {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	entry := l.volumes[volume]
-	if slices.ContainsFunc(entry.repeated, func(replica *rpc.Client) bool { return !replica.IsResponsive() }) &&
-		time.Since(entry.storedAt) > unresponsiveEntryLifetime {
-		return nil
+	if entry := l.getEntry(volume); !entry.isSuspect() {
+		return entry.repeated
 	}
-	return entry.repeated
+	return nil
 }
 
-func (l *locationCache) getRecent(volume uint32) (repeated []*rpc.Client, isRecent bool) {
+func (l *locationCache) getEntry(volume uint32) locationEntry {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	entry := l.volumes[volume]
-	return entry.repeated, time.Since(entry.storedAt) < slowCallDelay
+	return l.volumes[volume]
+}
+
+// refresh returns the result of locate, or the list of entry if too many refreshes are in progress.
+func (l *locationCache) refresh(entry locationEntry, locate func() ([]*rpc.Client, error)) ([]*rpc.Client, error) {
+	if entry.repeated == nil {
+		return locate()
+	}
+	defer l.refreshCount.Add(-1)
+	if l.refreshCount.Add(1) > maxRefreshCount {
+		return entry.repeated, nil
+	}
+	return locate()
+}
+
+func (l *locationCache) markFailed(volume uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry, found := l.volumes[volume]; found {
+		entry.hasFailed = true
+		l.volumes[volume] = entry
+	}
 }
 
 func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client {
@@ -114,7 +144,7 @@ func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client
 	if l.volumes == nil || len(l.volumes) >= maxCachedVolumes {
 		l.volumes = map[uint32]locationEntry{}
 	}
-	l.volumes[volume] = locationEntry{repeated, time.Now()}
+	l.volumes[volume] = locationEntry{repeated: repeated, storedAt: time.Now()}
 	return repeated
 }
 
@@ -144,9 +174,10 @@ func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
 func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*rpc.Client) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(slowCallDelay, func() {
-		current, isRecent := c.locations.getRecent(volume)
-		if !isRecent {
-			if repeated, err := c.locateForRead(ctx, volume); err == nil {
+		entry := c.locations.getEntry(volume)
+		current := entry.repeated
+		if time.Since(entry.storedAt) >= slowCallDelay {
+			if repeated, err := c.locations.refresh(entry, func() ([]*rpc.Client, error) { return c.locateForRead(ctx, volume) }); err == nil {
 				current = repeated
 			}
 		}
@@ -168,20 +199,23 @@ func (c *Client) callReplicas(ctx context.Context, kind callKind, id fileid.ID, 
 // transferToReplicas is callReplicas for an attempt that records its transfers in sends.
 func (c *Client) transferToReplicas(ctx context.Context, kind callKind, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
 	return c.retryTransfer(ctx, callScope{kind, id.Volume}, sends, isTransient, func() error {
-		repeated := c.locations.get(id.Volume)
-		if repeated == nil {
+		entry := c.locations.getEntry(id.Volume)
+		repeated := entry.repeated
+		if repeated == nil || entry.isSuspect() {
 			locate := c.locateForRead
 			if kind == callUpload || kind == callDelete { // These need the metadata nodes anyway.
 				locate = c.lookUpReplicas
 			}
 			var err error
-			if repeated, err = locate(ctx, id.Volume); err != nil {
+			if repeated, err = c.locations.refresh(entry, func() ([]*rpc.Client, error) { return locate(ctx, id.Volume) }); err != nil {
 				return err
 			}
 		}
 		err := attempt(orderReplicas(repeated, id))
-		if isTransient(err) && (rpc.CodeOf(err) != rpc.Overloaded || rpc.IsDialError(err)) {
+		if rpc.CodeOf(err) == rpc.Misdirected {
 			c.locations.remove(id.Volume)
+		} else if isTransient(err) && (rpc.CodeOf(err) != rpc.Overloaded || rpc.IsDialError(err)) {
+			c.locations.markFailed(id.Volume)
 		}
 		return err
 	})
