@@ -21,3 +21,8 @@ to 7, which spreads them as photos of 2.25 MB are spread. Nine volume hosts and 
 
 The guess of 200 cores was five times too low for these machines. A volume server's profile is flat, with 28% in system calls and 16% in the scheduler; the servers took half of their hosts' busy time, and tunnels, loop devices and the kernel the rest.
 So the question needs 162 volume hosts of four cores with 13 servers each, 64 application hosts of six cores, and five metadata hosts of eight.
+
+## The second question
+
+A zone's return stopped most requests for 8 to 13 s. Which calls saturate the metadata nodes then, and do bounds on them end it? That needs over 2,000 real servers, but fewer reads:
+108 volume hosts with 20 servers each, and 32 application hosts.

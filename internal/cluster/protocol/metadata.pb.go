@@ -2245,6 +2245,8 @@ type HeartbeatResponse struct {
 	StatusesDeferred bool `protobuf:"varint,5,opt,name=statuses_deferred,json=statusesDeferred,proto3" json:"statuses_deferred,omitempty"`
 	// For the catalogs, from which a recovery reads them.
 	ImportSettings *ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
+	// The number of volume servers, which share the calls that the metadata nodes can serve.
+	ServerCount uint32 `protobuf:"varint,7,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	// The last slot that changed a group in which the server has or had a member; see ListShardGroupsRequest.
 	GroupSlot     uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2321,6 +2323,13 @@ func (x *HeartbeatResponse) GetImportSettings() *ImportSettings {
 		return x.ImportSettings
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetServerCount() uint32 {
+	if x != nil {
+		return x.ServerCount
+	}
+	return 0
 }
 
 func (x *HeartbeatResponse) GetGroupSlot() uint64 {
@@ -3652,7 +3661,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\x12#\n" +
 	"\rstripe_number\x18F \x01(\rR\fstripeNumber\x120\n" +
 	"\x14stripe_garbage_bytes\x18G \x01(\x04R\x12stripeGarbageBytes\x12$\n" +
-	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xc8\x02\n" +
+	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xeb\x02\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3660,7 +3669,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
 	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12+\n" +
 	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\x12H\n" +
-	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12\x1d\n" +
+	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12!\n" +
+	"\fserver_count\x18\a \x01(\rR\vserverCount\x12\x1d\n" +
 	"\n" +
 	"group_slot\x18F \x01(\x04R\tgroupSlot\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +

@@ -1981,6 +1981,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.ServerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServerCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ImportSettings != nil {
 		size, err := m.ImportSettings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4087,6 +4092,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.ImportSettings != nil {
 		l = m.ImportSettings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ServerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServerCount))
 	}
 	if m.GroupSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GroupSlot))
@@ -9745,6 +9753,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerCount", wireType)
+			}
+			m.ServerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupSlot", wireType)
@@ -17964,6 +17991,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerCount", wireType)
+			}
+			m.ServerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupSlot", wireType)

@@ -122,13 +122,13 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 	}
 	s.metrics.heartbeats.Add(float64(len(calls)))
 	s.startSettling(calls)
-	members, settings := s.listMembers(), s.state.Settings()
+	members, settings, serverCount := s.listMembers(), s.state.Settings(), uint32(len(s.state.Servers()))
 	for index, call := range calls {
 		s.confirmation.RecordHeartbeat(call.request.Server)
 		changes := s.readChanges(call.request.Server, call.request.Cursor, nil)
 		changes.SetLoggedHeartbeat(previous[index])
 		call.responder.Reply(&protocol.HeartbeatResponse{
-			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
+			Changes: changes, Members: members, ServerCount: serverCount, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
 			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0, GroupSlot: s.state.GetGroupSlot(call.request.Server),
 		}, nil)
 	}

@@ -158,6 +158,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		report.isReported = !response.StatusesDeferred
 	}
 	s.metadata.group.SetAddresses(response.Members)
+	s.pacer.setServerCount(int(response.ServerCount))
 	state.shards.groupSlot.Store(max(state.shards.groupSlot.Load(), response.GroupSlot))
 	s.inventory.SetCompactionPaused(response.CompactionPaused)
 	if settings := response.ImportSettings; settings.GetRevision() > s.GetImportSettings().GetRevision() {

@@ -14,6 +14,5 @@ func (s *Session) RefreshServerList(ctx context.Context, known *protocol.ServerL
 	request := &protocol.GetServerListRequest{Positions: s.config.Witness.ListPositions(), KnownDigest: known.GetDigest()}
 	list, _ := newCall(s.metadata.group, s.config.Witness, protocol.GetServerList, 500*time.Millisecond).callOnce(ctx, request)
 	list = known.SelectNewer(list)
-	s.pacer.setServerCount(len(list.GetServers()))
 	return list
 }
