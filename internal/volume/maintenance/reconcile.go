@@ -36,6 +36,7 @@ type reconciliation struct {
 	isRunning    bool
 	due          time.Time // zero if a sealed replica is complete
 	lastEnd      time.Time
+	lossDelay    time.Duration // from lastEnd to the run after a loss hint
 	sawSeal      bool
 	corrupt      bitmap.Bitmap // found by the scrub or by reads
 	missingCount int
@@ -57,6 +58,15 @@ func (r *reconciliation) request(due time.Time) {
 	}
 }
 
+// requestAfterLoss requests a run at once, unless losses recur. While an index is unreadable, each run rebuilds it from the log, and causes another hint.
+func (r *reconciliation) requestAfterLoss(now time.Time) {
+	if now.Sub(r.lastEnd) > maxRetryDelay {
+		r.lossDelay = 0
+	}
+	r.request(r.lastEnd.Add(r.lossDelay))
+	r.lossDelay = min(max(2*r.lossDelay, minRetryDelay), maxRetryDelay)
+}
+
 // scheduleReconciliation starts a run if one is due, and otherwise returns when one is.
 func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 	r := &t.reconciliation
@@ -69,7 +79,7 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 	}
 	if t.replica.Store().TakeLossHint() {
 		t.replica.SetMissingCount(protocol.UnknownMissingCount)
-		r.request(now)
+		r.requestAfterLoss(now)
 	}
 	if !r.sawSeal && isSealed(t.replica.Volume()) {
 		r.sawSeal = true
