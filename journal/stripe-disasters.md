@@ -53,3 +53,8 @@ A declaration of loss already requires that the absent servers have stopped, so 
 | **Retire the stripe** | An existing transition. The readable files return to full replicas, and the others get 503 until they are deleted, like any file without a holder |
 
 The state counts disks, and not the members' reports. A server reports each shard as missing until it has read the descriptor, so a restart of the site would have made every volume wait.
+
+## Salvage
+
+A stripe is one more location of a copy, beside the replicas, so pins, marks and tombstones apply to it unchanged. Shards without any replica export the deleted files too. Refusing them would make the last
+bytes of a volume unreachable, and exporting them silently would undo deletes, so the command reports the volume as `incomplete` and exits with 1.

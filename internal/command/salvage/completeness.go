@@ -38,6 +38,10 @@ func (v *volume) addCatalogEvidence(d disk, entry *catalog.Entry) {
 			continue
 		case !hasFiles:
 			v.addGap(d, fmt.Errorf("the catalog has replica %v, but all its files are missing", id))
+		case member.IsIndex && entry.SavedKeys == nil:
+			v.addGap(d, fmt.Errorf("index replica %v has not listed the files of its volume", id))
+		case member.IsIndex:
+			v.expectedKeys.AddAll(entry.SavedKeys.Bitmap)
 		case evidence.IsEmpty && entry.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && !entry.Volume.GetImport().GetIsArchive():
 			v.addGap(d, fmt.Errorf("replica %v of a sealed volume has neither a record nor an index", id))
 		}

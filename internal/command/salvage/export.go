@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
-	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -24,17 +22,11 @@ type exporter struct {
 	report          func(Record) error
 }
 
-// storedCopy is a copy of a file whose header is intact.
-type storedCopy struct {
-	storage.FileInfo
-	holder replica
-}
-
 func (e *exporter) exportVolume(ctx context.Context, volumes []*volume) error {
 	if e.isDropped && e.areDeletesFromClients() {
 		return e.report(Record{State: Dropped, Volume: e.id})
 	}
-	importedIDs, recordedDeletes := e.loadImportedIDs(volumes), e.listRecordedDeletes()
+	importedIDs, recordedDeletes := e.loadImportedIDs(ctx, volumes), e.listRecordedDeletes()
 	for _, id := range recordedDeletes {
 		if err := e.report(Record{State: Deleted, ID: id, Volume: e.id}); err != nil {
 			return err
@@ -55,7 +47,7 @@ func (e *exporter) exportVolume(ctx context.Context, volumes []*volume) error {
 			record.State = Deleted
 			err = e.report(record)
 		default:
-			err = e.exportFile(record, tombstones.Contains(key))
+			err = e.exportFile(ctx, record, tombstones.Contains(key))
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -94,20 +86,14 @@ func describeDamage(r replica, damage error) string {
 }
 
 // exportFile exports the saved content of record's key or, without a proof, each distinct content.
-func (e *exporter) exportFile(record Record, hasTombstone bool) error {
-	var copies []storedCopy
-	lastDamage := "the data files of its volume are missing"
+func (e *exporter) exportFile(ctx context.Context, record Record, hasTombstone bool) error {
 	for _, r := range e.replicas {
 		r.RetainFile(record.Key)
 		defer r.ReleaseFile(record.Key)
-		if info, err := r.Stat(record.Key); err == nil {
-			copies = append(copies, storedCopy{info, r})
-		} else {
-			lastDamage = describeDamage(r, err)
-		}
 	}
+	copies, lastDamage := e.listCopies(ctx, record.Key)
 	record.State = Unproven
-	if index := slices.IndexFunc(copies, func(c storedCopy) bool { return e.isSavedContent(c.holder, record.Key, c.Digest) }); index >= 0 {
+	if index := slices.IndexFunc(copies, func(c storedCopy) bool { return e.isSavedContent(record.Key, c) }); index >= 0 {
 		savedDigest := copies[index].Digest
 		record.State, copies = Saved, slices.DeleteFunc(copies, func(c storedCopy) bool { return c.Digest != savedDigest })
 	}
@@ -120,9 +106,9 @@ func (e *exporter) exportFile(record Record, hasTombstone bool) error {
 			continue
 		}
 		record.Name, record.ContentType, record.Size, record.ModifiedAt = c.Name, c.ContentType, c.Size, c.ModifiedAt
-		path, err := e.writeCopy(c.holder, record.Key, len(exported))
+		path, err := e.writeCopy(c, record.Key, len(exported))
 		if damage, isDamaged := errors.AsType[sourceError](err); isDamaged {
-			lastDamage = describeDamage(c.holder, damage)
+			lastDamage = fmt.Sprintf("%s: %v", c.source, damage)
 			continue
 		} else if err != nil {
 			return err
@@ -153,7 +139,7 @@ func (v *volume) formatFileName(key uint32) string {
 }
 
 // writeCopy durably exports a copy, of whose key variantIndex other contents are exported already.
-func (e *exporter) writeCopy(holder replica, key uint32, variantIndex int) (path string, err error) {
+func (e *exporter) writeCopy(found storedCopy, key uint32, variantIndex int) (path string, err error) {
 	if e.outputDirectory == "" {
 		return "", nil
 	}
@@ -169,43 +155,11 @@ func (e *exporter) writeCopy(holder replica, key uint32, variantIndex int) (path
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	if err = e.copyContent(file, holder, key); err == nil {
+	if err = e.copyContent(file, found); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return "", err
 	}
 	return path, errors.Join(os.Rename(file.Name(), path), vfs.OS{}.SyncDir(directory))
-}
-
-// sourceError is a failure to read a copy, as opposed to one of the output.
-type sourceError struct{ error }
-
-// copyContent verifies the checksums of the content and, if the secret is known, its digest.
-func (v *volume) copyContent(output io.Writer, holder replica, key uint32) error {
-	reader, err := holder.Open(key)
-	if err != nil {
-		return sourceError{err}
-	}
-	defer reader.Close()
-	var hasher *digest.Hasher
-	if v.newest != nil {
-		hasher = digest.NewScheme(v.newest.FormatVersion(), v.newest.Secret).NewHasher()
-		output = io.MultiWriter(output, hasher)
-	}
-	for offset, size := int64(0), reader.Info().Size; offset < size; {
-		reader.Prefetch(offset, size-offset)
-		content, err := reader.Next(offset, size-offset)
-		if err != nil {
-			return sourceError{err}
-		}
-		if _, err := output.Write(content); err != nil {
-			return err
-		}
-		offset += int64(len(content))
-	}
-	if hasher != nil && hasher.Sum().Digest != reader.Info().Digest {
-		return sourceError{fmt.Errorf("the content of key %d in replica %v does not match its digest", key, holder.ID())}
-	}
-	return nil
 }

@@ -30,7 +30,7 @@ const (
 	Unproven State = "unproven"
 	// Damaged is a file without an intact copy.
 	Damaged State = "damaged"
-	// Incomplete is a disk or a replica that may have had files which no record names.
+	// Incomplete is a disk or a replica that may have had files which no record names, or a stripe without its tombstones.
 	Incomplete State = "incomplete"
 	// Deleted is an id that a client deleted. It is not exported.
 	Deleted State = "deleted"
@@ -100,7 +100,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		disks = append(disks, d)
 	}
-	volumes := groupVolumes(disks)
+	stripes, gaps := findStripes(disks)
+	for _, gap := range gaps {
+		if err := report(Record{State: Incomplete, Error: gap}); err != nil {
+			return err
+		}
+	}
+	volumes := groupVolumes(disks, stripes)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(len(disks))
 	for _, v := range volumes {
@@ -120,8 +126,14 @@ type volumeIdentity struct {
 }
 
 // groupVolumes merges what disks have of each volume, and sorts the result by id.
-func groupVolumes(disks []disk) []*volume {
+func groupVolumes(disks []disk, stripes []*storedStripe) []*volume {
 	volumes := map[volumeIdentity]*volume{}
+	ensureVolume := func(identity volumeIdentity) *volume {
+		if volumes[identity] == nil {
+			volumes[identity] = &volume{volumeIdentity: identity}
+		}
+		return volumes[identity]
+	}
 	for _, d := range disks {
 		findVolume := func(id uint32) *volume {
 			identity := volumeIdentity{id: id, secret: string(d.catalog.GetVolume(id).GetSecret())}
@@ -130,10 +142,7 @@ func groupVolumes(disks []disk) []*volume {
 			if identity.secret == "" && !identity.precedesCatalogs {
 				identity.disk = d.ID()
 			}
-			if volumes[identity] == nil {
-				volumes[identity] = &volume{volumeIdentity: identity}
-			}
-			return volumes[identity]
+			return ensureVolume(identity)
 		}
 		for _, entry := range d.catalog.ListEntries() {
 			v := findVolume(entry.Volume.Id)
@@ -146,6 +155,14 @@ func groupVolumes(disks []disk) []*volume {
 		for _, store := range d.ListReplicas() {
 			v := findVolume(store.ID().Volume)
 			v.replicas = append(v.replicas, replica{store, d.catalog})
+		}
+	}
+	for _, found := range stripes {
+		ensureVolume(volumeIdentity{id: found.Volume.Id, secret: string(found.Volume.Secret)}).addStripe(found)
+	}
+	for _, v := range volumes {
+		if err := v.checkTombstoneSources(disks); err != nil {
+			v.gaps = append(v.gaps, err.Error())
 		}
 	}
 	return slices.SortedFunc(maps.Values(volumes), func(a, b *volume) int {

@@ -3,12 +3,12 @@ package salvage
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -22,6 +22,7 @@ type volume struct {
 	isDropped bool
 	entries   []*catalog.Entry
 	replicas  []replica
+	stripes   []*storedStripe
 	// expectedKeys are named by an index or a catalog, whether or not their records remain.
 	expectedKeys, indexedTombstones bitmap.Bitmap
 	// gaps describe why the volume may have had further keys.
@@ -48,8 +49,9 @@ func (v *volume) areDeletesFromClients() bool {
 	return v.newest.GetImport() == nil && (v.newest != nil || v.isDropped || v.precedesCatalogs)
 }
 
-// isSavedContent reports whether the catalogs prove that the copy of key in holder, which has digest, was committed.
-func (v *volume) isSavedContent(holder replica, key uint32, digest storage.Digest) bool {
+// isSavedContent reports whether the catalogs prove that a copy of key was committed.
+func (v *volume) isSavedContent(key uint32, found storedCopy) bool {
+	digest := found.Digest
 	for _, entry := range v.entries {
 		if pinned := entry.PinnedDigests[key]; pinned != nil {
 			return bytes.HasPrefix(pinned, digest[:])
@@ -60,7 +62,7 @@ func (v *volume) isSavedContent(holder replica, key uint32, digest storage.Diges
 			return mark == catalog.ComputeMark(digest[:])
 		}
 	}
-	return !replicaset.IsInitial(holder.ID().Replica) || holder.catalog.IsVerified(v.id, holder.ID().Replica)
+	return found.isCommitted
 }
 
 // listRecordedDeletes returns the SeaweedFS ids that clients deleted before the cutover.
@@ -76,7 +78,7 @@ func (v *volume) listRecordedDeletes() (ids []string) {
 }
 
 // loadImportedIDs returns the SeaweedFS ids by key, or none if volumes, which is sorted by id, lacks an intact map.
-func (v *volume) loadImportedIDs(volumes []*volume) map[uint32]string {
+func (v *volume) loadImportedIDs(ctx context.Context, volumes []*volume) map[uint32]string {
 	state, ids := v.newest.GetImport(), map[uint32]string{}
 	mapVolume, mapKey := protocol.UnpackFile(state.GetMapFile())
 	index, found := slices.BinarySearchFunc(volumes, mapVolume, func(other *volume, id uint32) int { return cmp.Compare(other.id, id) })
@@ -84,7 +86,7 @@ func (v *volume) loadImportedIDs(volumes []*volume) map[uint32]string {
 		if volumes[index].newest.GetImport().GetSource() != state.GetSource() {
 			continue
 		}
-		for _, entry := range volumes[index].readMap(mapKey) {
+		for _, entry := range volumes[index].readMap(ctx, mapKey) {
 			if part, key := protocol.UnpackFile(entry.File); part == v.id {
 				ids[key] = fileid.Needle{Volume: state.GetSource(), Key: entry.Key, Cookie: entry.Cookie}.String()
 			}
@@ -94,10 +96,11 @@ func (v *volume) loadImportedIDs(volumes []*volume) map[uint32]string {
 }
 
 // readMap returns nil if no copy is intact. The export of key reports that damage.
-func (v *volume) readMap(key uint32) []needlemap.Entry {
-	for _, r := range v.replicas {
+func (v *volume) readMap(ctx context.Context, key uint32) []needlemap.Entry {
+	copies, _ := v.listCopies(ctx, key)
+	for _, found := range copies {
 		var content bytes.Buffer
-		if v.copyContent(&content, r, key) == nil {
+		if v.copyContent(&content, found) == nil {
 			entries, _, _ := needlemap.Decode(content.Bytes())
 			return entries
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -28,8 +27,6 @@ import (
 // before its activation, and the metadata has the digest of its descriptor, so its files need neither marks nor comparisons.
 // Package copystate sees only the files of the store.
 
-const manifestSuffix = ".manifest"
-
 // stripeState is what a replica knows of the active stripe of its volume.
 type stripeState struct {
 	isIndex bool
@@ -52,7 +49,7 @@ type loadedStripe struct {
 func (r *Replica) IsIndex() bool { return r.stripe.isIndex }
 
 func getManifestPath(d *Disk, id storage.ReplicaID) string {
-	return filepath.Join(d.Directory(), id.String()+manifestSuffix)
+	return filepath.Join(d.Directory(), id.String()+stripeclient.ManifestSuffix)
 }
 
 // RemoveManifest precedes the erasure of a retired store. Every shard has a copy of the manifest.
@@ -71,11 +68,7 @@ func (d *Disk) RemoveManifest(id storage.ReplicaID) error {
 // ReadManifest returns the descriptor in the manifest file of a store, or nil if it has none with the digest of placement.
 func (d *Disk) ReadManifest(id storage.ReplicaID, placement *protocol.Stripe) *stripeclient.Descriptor {
 	encoded, _ := d.Guard().ReadFile(getManifestPath(d, id)) // The digest covers an error.
-	if !bytes.Equal(stripeclient.ComputeDigest(encoded), placement.GetDescriptorDigest()) {
-		return nil
-	}
-	descriptor, _ := stripeclient.DecodeDescriptor(encoded) // Its verifier has decoded it.
-	return descriptor
+	return stripeclient.DecodeManifestFile(encoded, placement)
 }
 
 // LoadStripe returns the active stripe of an index replica, from memory, its disk or any shard. It returns nil for a full replica.

@@ -56,6 +56,18 @@ func DecodeDescriptor(encoded []byte) (*Descriptor, error) {
 	return &Descriptor{Stripe: layout, Volume: outer.Volume, RecoveryCount: outer.RecoveryCount, Digest: ComputeDigest(encoded)}, nil
 }
 
+// ManifestSuffix follows the id of an index replica in the name of its manifest file, which has an encoded descriptor.
+const ManifestSuffix = ".manifest"
+
+// DecodeManifestFile returns nil unless encoded has the digest of placement.
+func DecodeManifestFile(encoded []byte, placement *protocol.Stripe) *Descriptor {
+	if !bytes.Equal(ComputeDigest(encoded), placement.GetDescriptorDigest()) {
+		return nil
+	}
+	descriptor, _ := DecodeDescriptor(encoded) // Its verifier has decoded it.
+	return descriptor
+}
+
 // GetID returns the id of placement, or the zero id if placement is nil.
 func GetID(placement *protocol.Stripe) (id shard.StripeID) {
 	copy(id[:], placement.GetId())
