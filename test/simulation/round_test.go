@@ -35,9 +35,6 @@ type round struct {
 // The others are from a small subset, because faults that recur interact more than many different ones.
 func (s *simulation) runRound(index int) {
 	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism && f.severity < disaster })
-	if s.hasStripes() { // A rebuild of the metadata refuses encoded volumes.
-		available = filterElements(available, func(f fault) bool { return f.severity < disaster })
-	}
 	available = filterElements(available, func(f fault) bool { return s.hasStripes() || !f.needsStripes })
 	selected := filterElements(available, func(f fault) bool { return regexp.MustCompile(*firstFault).MatchString(f.name) })
 	require.NotEmpty(s.t, selected, "no fault matches -fault=%s", *firstFault)

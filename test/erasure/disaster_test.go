@@ -1,0 +1,84 @@
+package erasure
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/command/salvage"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func replaceDisks(nodes ...*cluster.Node) {
+	cluster.Kill(nodes...)
+	for _, node := range nodes {
+		node.WipeDisk()
+	}
+}
+
+func (s *site) listReplicaServers() (servers []*cluster.Node) {
+	for _, replica := range s.getVolume().Replicas {
+		servers = append(servers, s.FindNode(replica.Address))
+	}
+	return servers
+}
+
+// requireSalvagedFiles compares the export of stopped servers with the live and the deleted files.
+func (s *site) requireSalvagedFiles(servers []*cluster.Node) {
+	arguments := []string{"salvage", "--json", "--output", s.t.TempDir()}
+	for _, server := range servers {
+		arguments = append(arguments, server.DataDirectory)
+	}
+	records := map[string]salvage.Record{}
+	for line := range bytes.Lines(s.RunCommand(arguments...)) {
+		var record salvage.Record
+		require.NoError(s.t, json.Unmarshal(line, &record))
+		records[record.ID] = record
+	}
+	for _, file := range s.files {
+		require.Equal(s.t, salvage.Saved, records[file.id].State, file.id)
+		content, err := os.ReadFile(records[file.id].Path)
+		require.NoError(s.t, err)
+		require.True(s.t, string(content) == file.getContent(), file.id)
+	}
+	for _, file := range s.deleted {
+		require.Equal(s.t, salvage.Deleted, records[file.id].State, file.id)
+	}
+}
+
+func TestEncodedVolumeOutlastsItsIndexReplicasAndTheMetadata(t *testing.T) {
+	s := startSite(t, "--racks=6", "--encode-after=1s")
+	s.waitUntilComplete(0)
+	s.waitUntilUsage(1.45)
+	s.deleteFiles(2)
+
+	lost := s.listReplicaServers()
+	replaceDisks(lost...)
+	cluster.Restart(lost...)
+	cluster.WaitUntil(t, convergenceTimeout, "the index replicas are recreated", func() bool { return s.checkFiles() == nil })
+	s.waitUntilComplete(0)
+	s.deleteFiles(1)
+
+	replaceDisks(s.MetadataNodes...)
+	cluster.Launch(s.MetadataNodes...)
+	cluster.WaitUntil(t, convergenceTimeout, "every volume server has announced itself", func() bool {
+		plan, _ := s.tryCommand("admin recover")
+		return strings.Contains(plan, fmt.Sprintf("Volume servers             %d,", serverCount))
+	})
+	plan := s.RebuildWithoutStoppedServers()
+	require.Contains(t, string(plan), "Encoded volumes            1\n")
+	volume := s.waitUntilComplete(0)
+	cluster.WaitUntilReady(s.Nodes()...)
+	require.NoError(t, s.checkFiles())
+	s.deleteFiles(1)
+
+	absent := s.listShardServers(volume)[:4]
+	cluster.Stop(s.VolumeServers...)
+	s.requireSalvagedFiles(slices.DeleteFunc(slices.Clone(s.VolumeServers), func(server *cluster.Node) bool { return slices.Contains(absent, server) }))
+}
