@@ -58,3 +58,15 @@ The state counts disks, and not the members' reports. A server reports each shar
 
 A stripe is one more location of a copy, beside the replicas, so pins, marks and tombstones apply to it unchanged. Shards without any replica export the deleted files too. Refusing them would make the last
 bytes of a volume unreachable, and exporting them silently would undo deletes, so the command reports the volume as `incomplete` and exits with 1.
+
+## SeaweedFS's erasure-coded volumes
+
+The importer sees the shards as one more replica: an `io.ReaderAt` that maps or decodes the bytes of the former `.dat` file. So its comparisons, conflicts and resumption needed no change.
+
+| Guess | Found with SeaweedFS 4.18 | Consequence |
+|---|---|---|
+| A delete reaches the file's data shard and all parity shards, as in older source | Each of two deletes was in the `.ecj` file of one server, and in no `.ecx` file | All copies of both files are merged, and a missing shard gets a warning even though it can be decoded |
+| The `.ecx` file is the index | It omits the keys that were deleted before the encoding | An earlier import of the replica would have kept serving those files. The gaps between the listed needles are scanned, which restores the counts of the `.idx` file |
+| Every server has the `.vif` file | The encoding server had none | The layout follows from the size of the shards alone |
+
+Treating the volume as read-only would switch it in the first run. It still takes deletes, though, and nothing can stop them, so the operator has to ask for the switch.

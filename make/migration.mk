@@ -11,3 +11,4 @@ measure-import: ## Measure the import on capped disks, and its memory for each f
 .PHONY: fuzz-import
 fuzz-import: ## Fuzz the reader of SeaweedFS's volume files, for FUZZ_TIME
 	go test ./internal/seaweed/format -run '^$$' -fuzz FuzzReplica -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s
+	go test ./internal/seaweed/format -run '^$$' -fuzz FuzzEncodedVolume -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s

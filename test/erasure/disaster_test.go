@@ -71,7 +71,8 @@ func TestEncodedVolumeOutlastsItsIndexReplicasAndTheMetadata(t *testing.T) {
 		plan, _ := s.tryCommand("admin recover")
 		return strings.Contains(plan, fmt.Sprintf("Volume servers             %d,", serverCount))
 	})
-	plan := s.RebuildWithoutStoppedServers()
+	// Other volumes, without files, may still name the wiped disks.
+	plan := s.RunCommand("admin", "recover", "--yes", "--inventory", s.WriteInventory(), "--absent", lost[0].Address+","+lost[1].Address+","+lost[2].Address)
 	require.Contains(t, string(plan), "Encoded volumes            1\n")
 	volume := s.waitUntilComplete(0)
 	cluster.WaitUntilReady(s.Nodes()...)

@@ -15,7 +15,7 @@ import (
 	"strconv"
 )
 
-// Location is where the files of one replica are.
+// Location is where the files of one replica are. All shards of an erasure-coded volume count as one replica.
 type Location struct {
 	VolumeID   uint32
 	Collection string
@@ -25,6 +25,8 @@ type Location struct {
 	IndexPath string
 	// extensions are those of the files that exist at BasePath. ".ec" stands for all files of erasure coding.
 	extensions []string
+	// encodedPaths has those files, and the .vif files. After FindReplicas, they are of all directories, and only an erasure-coded volume has any.
+	encodedPaths []string
 }
 
 var fileNamePattern = regexp.MustCompile(`^((?:(.*)_)?([0-9]+))(\.dat|\.idx|\.vif|\.note|\.ec(?:x|j|[0-9]{2}))$`)
@@ -55,7 +57,7 @@ func FindReplicas(directories []string) ([]Location, error) {
 			return nil, err
 		}
 	}
-	return joinIndexDirectories(locations), nil
+	return joinEncodedFiles(joinIndexDirectories(locations)), nil
 }
 
 func resolveDirectory(directory string) (string, error) {
@@ -94,8 +96,12 @@ func listDirectory(directory string) ([]Location, error) {
 		if extension[1] == 'e' {
 			extension = ".ec"
 		}
-		if last := &locations[len(locations)-1]; !last.has(extension) {
+		last := &locations[len(locations)-1]
+		if !last.has(extension) {
 			last.extensions = append(last.extensions, extension)
+		}
+		if extension == ".ec" || extension == ".vif" {
+			last.encodedPaths = append(last.encodedPaths, filepath.Join(directory, entry.Name()))
 		}
 	}
 	return locations, nil

@@ -116,7 +116,7 @@ func (r *Replica) probeIndex(index *io.SectionReader, entrySize int64) (matchCou
 	sampleCount := min(entryCount, probeCount)
 	for sample := range sampleCount {
 		_, err := index.ReadAt(raw, sample*(entryCount-1)/max(sampleCount-1, 1)*entrySize)
-		if e := decodeEntry(raw); e.offset == 0 {
+		if e := decodeEntry(raw); e.offset == 0 || r.shards != nil && e.IsDeleted() { // A delete in an .ecx file points to its file.
 			continue
 		} else if err == nil {
 			_, err = readHeader(r.data, e)

@@ -64,16 +64,21 @@ func (r *Replica) findUnindexedNeedles(entries []Entry, firstOffset int64) map[u
 // scanHeaders returns the entries of the needles from offset to end, or nil unless they fill exactly that range.
 func (r *Replica) scanHeaders(offset, end int64) (entries []Entry) {
 	for offset < end {
-		var header [headerSize]byte
-		if err := readExactly(r.data, header[:], offset); err != nil {
-			return nil
-		}
-		key, size := binary.BigEndian.Uint64(header[4:]), int32(binary.BigEndian.Uint32(header[12:]))
-		e := newEntry(key, offset, cmp.Or(size, -1))
-		if offset += r.GetRecordSize(e); key == 0 || size < 0 || offset > end {
+		e, isValid := r.scanHeader(offset)
+		if offset += r.GetRecordSize(e); !isValid || offset > end {
 			return nil
 		}
 		entries = append(entries, e)
 	}
 	return entries
+}
+
+// scanHeader returns the entry of the needle at offset. One without a body counts as a delete.
+func (r *Replica) scanHeader(offset int64) (e Entry, isValid bool) {
+	var header [headerSize]byte
+	if err := readExactly(r.data, header[:], offset); err != nil {
+		return Entry{}, false
+	}
+	key, size := binary.BigEndian.Uint64(header[4:]), int32(binary.BigEndian.Uint32(header[12:]))
+	return newEntry(key, offset, cmp.Or(size, -1)), key != 0 && size >= 0
 }

@@ -38,7 +38,16 @@ type Replica struct {
 	IsReadOnly bool
 	// UnreadableTailSize counts the bytes at the end of the .dat file that are neither indexed nor intact needles.
 	UnreadableTailSize int64
+	// MissingShards has the indexes of the shards of an erasure-coded volume that no directory has, or only in part.
+	MissingShards []int
+	// UnlistedFileCount counts the files in those shards that were not deleted, and that no .ecx file lists. They have no entry.
+	UnlistedFileCount int
 
+	// shards is nil unless the volume is erasure-coded. indexStatuses then has the status of each .ecx and .ecj file.
+	shards        *shardSet
+	indexStatuses map[string]fs.FileInfo
+	// files are all that are open, and file is the one of them that identifies the replica.
+	files   []*os.File
 	file    *os.File
 	status  fs.FileInfo
 	data    *io.SectionReader
@@ -55,11 +64,16 @@ type volumeInfo struct {
 	IsReadOnly  bool              `json:"readOnly"`
 	// Replication, unless empty, overrides that of the superblock. "volume.configure.replication" sets it.
 	Replication string `json:"replication"`
+	// Code is zero unless the volume was erasure-coded by a release that records it.
+	Code struct {
+		DataCount   int `json:"dataShards"`
+		ParityCount int `json:"parityShards"`
+	} `json:"ecShardConfig"`
 }
 
 // readVolumeInfo returns the zero value if the file is missing or malformed, as it may be on a working server.
-func readVolumeInfo(location Location) (info volumeInfo) {
-	text, err := os.ReadFile(location.BasePath + ".vif")
+func readVolumeInfo(basePath string) (info volumeInfo) {
+	text, err := os.ReadFile(basePath + ".vif")
 	if err != nil || json.Unmarshal(text, &info) != nil {
 		return volumeInfo{}
 	}
@@ -81,7 +95,10 @@ func OpenReplica(location Location) (*Replica, error) {
 }
 
 func openReplica(location Location) (_ *Replica, err error) {
-	info := readVolumeInfo(location)
+	if location.IsEncoded() {
+		return openEncodedVolume(location)
+	}
+	info := readVolumeInfo(location.BasePath)
 	if err := checkKind(location, info); err != nil {
 		return nil, err
 	}
@@ -109,7 +126,7 @@ func openReplica(location Location) (_ *Replica, err error) {
 
 	r := &Replica{
 		Location: location, ModifiedAt: dataStatus.ModTime(), IsReadOnly: info.IsReadOnly,
-		file: dataFile, status: dataStatus, data: io.NewSectionReader(dataFile, 0, dataStatus.Size()),
+		files: []*os.File{dataFile}, file: dataFile, status: dataStatus, data: io.NewSectionReader(dataFile, 0, dataStatus.Size()),
 	}
 	return r, r.load(io.NewSectionReader(indexFile, 0, indexStatus.Size()), info, isCommitting)
 }
@@ -137,9 +154,6 @@ func checkKind(location Location, info volumeInfo) error {
 	if len(info.RemoteFiles) > 0 {
 		return errors.New(`the volume is in remote storage: fetch it with "volume.tier.download" in "weed shell"`)
 	}
-	if location.has(".ec") {
-		return errors.New(`the volume is erasure-coded: convert it with "ec.decode" in "weed shell"`)
-	}
 	return errors.New("the .dat file is missing")
 }
 
@@ -150,26 +164,34 @@ func hasOnlyNewIndex(location Location) bool {
 	return dataErr != nil && indexErr == nil
 }
 
-// load parses the superblock and the index.
+func (r *Replica) load(index *io.SectionReader, info volumeInfo, isCommitting bool) error {
+	firstOffset, err := r.loadSuperblock(info)
+	if err != nil {
+		return err
+	}
+	return r.readIndex(index, firstOffset, isCommitting)
+}
+
+// loadSuperblock returns the offset of the first needle.
 //
 //	version (1) | replication (1) | TTL (2) | revision (2) | length of the extension that follows (2)
-func (r *Replica) load(index *io.SectionReader, info volumeInfo, isCommitting bool) error {
+func (r *Replica) loadSuperblock(info volumeInfo) (firstOffset int64, err error) {
 	var superblock [superblockSize]byte
 	if _, err := r.data.ReadAt(superblock[:], 0); err != nil {
-		return fmt.Errorf("read the superblock: %w", err)
+		return 0, fmt.Errorf("read the superblock: %w", err)
 	}
 	r.version, r.Revision = superblock[0], binary.BigEndian.Uint16(superblock[4:])
 	if r.version != 2 && r.version != 3 {
-		return fmt.Errorf("the needle version is %d, expected 2 or 3", r.version)
+		return 0, fmt.Errorf("the needle version is %d, expected 2 or 3", r.version)
 	}
 	replication, err := strconv.ParseUint(cmp.Or(info.Replication, strconv.Itoa(int(superblock[1]))), 10, 8)
 	if err != nil {
-		return fmt.Errorf("the .vif file has the replication %.20q, expected three digits", info.Replication)
+		return 0, fmt.Errorf("the .vif file has the replication %.20q, expected three digits", info.Replication)
 	}
 	r.CopyCount = countCopies(int(replication))
 	r.TTL = decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
-	firstOffset := int64(superblockSize) + int64(binary.BigEndian.Uint16(superblock[6:]))
-	return r.readIndex(index, (firstOffset+alignment-1)/alignment*alignment, isCommitting)
+	firstOffset = int64(superblockSize) + int64(binary.BigEndian.Uint16(superblock[6:]))
+	return (firstOffset + alignment - 1) / alignment * alignment, nil
 }
 
 // countCopies decodes a replication: a decimal number, whose digits count the further copies at three levels.
@@ -179,9 +201,12 @@ func countCopies(replication int) int {
 
 // IsCurrent reports whether the replica has had no upload, delete or vacuum since the snapshot.
 func (r *Replica) IsCurrent() bool {
+	if r.shards != nil {
+		return r.areIndexFilesCurrent()
+	}
 	status, err := os.Stat(r.BasePath + ".dat")
 	return err == nil && os.SameFile(status, r.status) && status.Size() == r.status.Size()
 }
 
 // Close releases the replica. Content that was not read into memory becomes unreadable.
-func (r *Replica) Close() error { return r.file.Close() }
+func (r *Replica) Close() error { return closeFiles(r.files) }

@@ -24,6 +24,8 @@ type Run struct {
 	replica    *Replica
 	start, end int64
 	loaded     *bytes.Reader
+	// isRead is set by Load, after which a pass over the data of a needle needs no disk.
+	isRead bool
 }
 
 // SplitIntoRuns sorts entries of the replica by offset, and groups them.
@@ -53,7 +55,7 @@ func (r *Run) Size() int64 { return r.end - r.start }
 // Load reads the run into memory, or only into the page cache if it exceeds MaxLoadSize. If that fails, each needle
 // is read by itself, so a bad sector costs one file.
 func (r *Run) Load() {
-	if r.Size() > MaxLoadSize {
+	if r.isRead = true; r.Size() > MaxLoadSize {
 		buffer := make([]byte, runSize)
 		for offset := r.start; offset < r.end && readExactly(r.replica.data, buffer[:min(runSize, r.end-offset)], offset) == nil; {
 			offset += runSize
@@ -66,11 +68,19 @@ func (r *Run) Load() {
 }
 
 // ReadNeedle parses the needle of one of the run's entries. Its errors are ErrDamaged.
+// After Load, it decodes a needle of an erasure-coded volume again if its data is corrupt.
 func (r *Run) ReadNeedle(e Entry) (*Needle, error) {
-	if r.loaded == nil {
-		return r.replica.parseNeedle(r.replica.data, e)
+	var source io.ReaderAt = r.replica.data
+	if r.loaded != nil {
+		source = shiftedReader{r.loaded, r.start}
 	}
-	return r.replica.parseNeedle(shiftedReader{r.loaded, r.start}, e)
+	needle, err := r.replica.parseNeedle(source, e)
+	if r.replica.shards != nil && !e.IsDeleted() && (err != nil || r.isRead && needle.verify() != nil) {
+		if repaired := r.replica.repairNeedle(e); repaired != nil {
+			return repaired, nil
+		}
+	}
+	return needle, err
 }
 
 // shiftedReader has the bytes of source from the offset start on.

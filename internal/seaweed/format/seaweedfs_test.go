@@ -226,7 +226,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		require.ErrorContains(t, err, "/4: ")
 	}
 	_, err := openVolume(t, 7, "testdata/refused")
-	require.ErrorContains(t, err, "cold_7: the volume is erasure-coded")
+	require.ErrorContains(t, err, "cold_7: the volume is erasure-coded, and the directories have 0 complete shards")
 }
 
 func TestSnapshotOutlivesAVacuum(t *testing.T) {

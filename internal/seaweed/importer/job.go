@@ -76,12 +76,13 @@ func planJobs(locations []format.Location, diskRate int64) []*job {
 	jobsByID, disks := map[uint32]*job{}, map[uint64]*disk{}
 	for _, location := range locations {
 		var data, index syscall.Stat_t
-		_, _ = syscall.Stat(location.BasePath+".dat", &data), syscall.Stat(location.IndexPath, &index)
+		dataPath, fileCount := location.GetDataPath()
+		_, _ = syscall.Stat(dataPath, &data), syscall.Stat(location.IndexPath, &index)
 		device := uint64(data.Dev) //nolint:unconvert // Its type depends on the system.
 		disks[device] = cmp.Or(disks[device], newDisk(diskRate))
 		j := cmp.Or(jobsByID[location.VolumeID], &job{volumeID: location.VolumeID, result: VolumeResult{Volume: location.VolumeID, Collection: location.Collection}})
 		j.sources = append(j.sources, source{location, disks[device]})
-		j.size, j.indexSize = max(j.size, min(data.Size, data.Blocks*512)), j.indexSize+index.Size
+		j.size, j.indexSize = max(j.size, fileCount*min(data.Size, data.Blocks*512)), j.indexSize+index.Size
 		jobsByID[j.volumeID] = j
 	}
 	jobs := slices.SortedFunc(maps.Values(jobsByID), func(a, b *job) int { return cmp.Compare(a.volumeID, b.volumeID) })

@@ -103,7 +103,8 @@ func (im *Importer) openReplicas(j *job) (replicas []replica, failures []error) 
 			failures = append(failures, err)
 			continue
 		}
-		opened.IsReadOnly = opened.IsReadOnly || im.options.IsSourceStopped
+		// SeaweedFS cannot make an erasure-coded volume refuse deletes, so only the operator can state that none will reach it.
+		opened.IsReadOnly = opened.IsReadOnly || im.options.IsSourceStopped || opened.IsEncoded() && im.options.ForcesSwitch
 		for _, entry := range opened.Entries() {
 			operationCounts[opened] += 2*int(entry.DeleteCount) + int(entry.WriteCount)
 		}
@@ -230,6 +231,13 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 		p.Report(Warning{Volume: volumeID, Cause: err.Error() + "; another replica was imported"})
 	}
 	for _, r := range replicas {
+		if len(r.MissingShards) > 0 {
+			p.Report(Warning{Volume: volumeID, Path: r.BasePath, Cause: fmt.Sprintf(
+				"the shards %v are missing, and their servers may have the only record of a delete: name their directories too, or repeat your application's deletes", r.MissingShards)})
+		}
+		if r.UnlistedFileCount > 0 {
+			p.Report(Warning{Volume: volumeID, Path: r.BasePath, Cause: fmt.Sprintf("%d files in the shards are in no .ecx file, so SeaweedFS does not serve them; they are not imported", r.UnlistedFileCount)})
+		}
 		if r.UnreadableTailSize > 0 && r.IsCurrent() {
 			p.Report(Warning{Volume: volumeID, Path: r.BasePath, Cause: fmt.Sprintf("the last %d bytes are not in the index, and are no needle", r.UnreadableTailSize)})
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -73,11 +71,7 @@ func (p *pass) countReplicas() int {
 
 func (p *pass) isRemovedLocally(replicaName string) bool {
 	basePath, isLocal := strings.CutPrefix(replicaName, p.host+":")
-	if !isLocal {
-		return false
-	}
-	_, err := os.Stat(basePath + ".dat")
-	return errors.Is(err, fs.ErrNotExist)
+	return isLocal && !format.HasReplica(basePath)
 }
 
 func (h *history) removeReplica(name string) {
