@@ -36,11 +36,15 @@ func (s *site) requireSalvagedFiles(servers []*cluster.Node) {
 		arguments = append(arguments, server.DataDirectory)
 	}
 	records := map[string]salvage.Record{}
-	for line := range bytes.Lines(s.RunCommand(arguments...)) {
+	output, _ := s.NewCommand(arguments...).Output() // Other volumes, which have lost replicas, may be incomplete.
+	for line := range bytes.Lines(output) {
 		var record salvage.Record
 		require.NoError(s.t, json.Unmarshal(line, &record))
-		records[record.ID] = record
+		if record.Volume == s.volume || record.Volume == 0 {
+			records[record.ID] = record
+		}
 	}
+	require.Len(s.t, records, len(s.files)+len(s.deleted), "%v", records[""])
 	for _, file := range s.files {
 		require.Equal(s.t, salvage.Saved, records[file.id].State, file.id)
 		content, err := os.ReadFile(records[file.id].Path)

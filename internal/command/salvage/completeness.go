@@ -42,6 +42,7 @@ func (v *volume) addCatalogEvidence(d disk, entry *catalog.Entry) {
 			v.addGap(d, fmt.Errorf("index replica %v has not listed the files of its volume", id))
 		case member.IsIndex:
 			v.expectedKeys.AddAll(entry.SavedKeys.Bitmap)
+		case entry.SavedKeys != nil && bitmap.Bitmap(entry.SavedKeys.Bitmap).Count() == 0: // A rebuild also seals the volumes without a file.
 		case evidence.IsEmpty && entry.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && !entry.Volume.GetImport().GetIsArchive():
 			v.addGap(d, fmt.Errorf("replica %v of a sealed volume has neither a record nor an index", id))
 		}

@@ -57,7 +57,7 @@ func newEncodedFixture(t *testing.T) encodedFixture {
 	require.NoError(t, err)
 	for index, output := range outputs {
 		f.addDirectory(func(opened *storage.Disk, _ *catalog.Catalog) {
-			writer, err := shardstore.New(opened.Guard(), opened.Directory()).CreateShard(layout.GetShardID(index), layout.BlockCount())
+			writer, err := shardstore.New(opened.Guard(), opened.Directory()).CreateShard(layout.GetShardID(index), shardstore.Origin{Volume: f.volume.Id, StripeNumber: 1}, layout.BlockCount())
 			require.NoError(t, err)
 			_, err = writer.Write(output.(*bytes.Buffer).Bytes())
 			require.NoError(t, errors.Join(err, writer.Commit(descriptor), writer.Close()))

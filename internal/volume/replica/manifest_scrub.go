@@ -16,7 +16,7 @@ func (m *Manager) ScrubManifests(ctx context.Context, d *Disk) error {
 	stores := d.ListReplicas() // A store is created before its manifest.
 	for _, name := range names {
 		var id storage.ReplicaID
-		if _, scanErr := fmt.Sscanf(name, "%d-%d", &id.Volume, &id.Replica); scanErr != nil || name != id.String()+manifestSuffix {
+		if _, scanErr := fmt.Sscanf(name, "%d-%d", &id.Volume, &id.Replica); scanErr != nil || name != id.String()+stripeclient.ManifestSuffix {
 			continue
 		}
 		if !slices.ContainsFunc(stores, func(store *storage.ReplicaStore) bool { return store.ID() == id }) && ctx.Err() == nil && d.Err() == nil {

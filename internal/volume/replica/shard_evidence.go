@@ -44,7 +44,8 @@ func listShardsOfDisks(disks []*Disk) ([]shardsByVolume, error) {
 
 // listShards omits a shard whose descriptor is corrupt. It reads each descriptor once.
 func (d *Disk) listShards() (shardsByVolume, error) {
-	ids, err := d.newShardStore().ListShardFiles()
+	store := d.newShardStore()
+	ids, err := store.ListShardFiles()
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +53,7 @@ func (d *Disk) listShards() (shardsByVolume, error) {
 	for _, id := range ids {
 		cached, isCached := d.shardVolumes.Load(id)
 		if !isCached {
-			descriptor, err := d.readShardDescriptor(id)
+			descriptor, err := readShardDescriptor(store, id)
 			if errors.Is(err, shardstore.ErrCorrupt) || errors.Is(err, diskguard.ErrBadSector) || errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err != nil {
@@ -66,8 +67,8 @@ func (d *Disk) listShards() (shardsByVolume, error) {
 	return shards, nil
 }
 
-func (d *Disk) readShardDescriptor(id shard.ID) (*stripeclient.Descriptor, error) {
-	encoded, _, err := d.newShardStore().ReadDescriptor(id)
+func readShardDescriptor(store *shardstore.Store, id shard.ID) (*stripeclient.Descriptor, error) {
+	encoded, _, err := store.ReadDescriptor(id)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (m *Manager) describeShard(_ context.Context, locator *protocol.ShardLocato
 	if d == nil || len(locator.Stripe) != protocol.StripeIDSize {
 		return nil, rpc.Errorf(rpc.Unavailable, "no working disk %016x has a shard of stripe %x", locator.Disk, locator.Stripe)
 	}
-	descriptor, err := d.readShardDescriptor(shard.ID{Stripe: shard.StripeID(locator.Stripe), Index: int(locator.Index)})
+	descriptor, err := readShardDescriptor(d.newShardStore(), shard.ID{Stripe: shard.StripeID(locator.Stripe), Index: int(locator.Index)})
 	if err != nil {
 		return nil, err
 	}
