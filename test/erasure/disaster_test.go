@@ -57,6 +57,7 @@ func (s *site) requireSalvagedFiles(servers []*cluster.Node) {
 }
 
 func TestEncodedVolumeOutlastsItsIndexReplicasAndTheMetadata(t *testing.T) {
+	requireFullSize(t)
 	s := startSite(t, "--racks=6", "--encode-after=1s")
 	s.waitUntilComplete(0)
 	s.waitUntilUsage(1.45)
