@@ -70,3 +70,6 @@ The importer sees the shards as one more replica: an `io.ReaderAt` that maps or 
 | Every server has the `.vif` file | The encoding server had none | The layout follows from the size of the shards alone |
 
 Treating the volume as read-only would switch it in the first run. It still takes deletes, though, and nothing can stop them, so the operator has to ask for the switch.
+
+A volume of 11 GB from SeaweedFS 4.18, which has a row of 1 GiB blocks, passed every checksum in a dry run: in 11 s with all shards, and in 94 s without four data shards. The shards were in memory, the load average
+was about 100 on 32 cores, and each ran once. Its files of 100 MB are the worst case, since a file above 16 MiB is decoded three times: for the readahead, for the check that precedes a repair, and for the upload.

@@ -132,7 +132,7 @@ type sourceReader struct{ io.Reader }
 
 func (r sourceReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // io.Copy compares it likewise.
+	if err != nil && err != io.EOF {
 		return count, sourceError{err}
 	}
 	return count, err
