@@ -61,25 +61,31 @@ func TestMaintenanceOfARack(t *testing.T) {
 	requireRefusal("expected --server, --rack or --zone", "admin", "maintenance", "start")
 	requireRefusal("--for is 0s", "admin", "maintenance", "start", "--rack", "rack-0", "--for", "0s")
 
-	node, metadataNode := c.VolumeServers[0], c.MetadataNodes[0]
-	cluster.WaitUntil(t, waitTimeout, "the server has files", func() bool { return node.ReadMetric("smalti_storage_appended_files_total") >= 20 })
-	require.Contains(t, string(c.RunCommand("admin", "maintenance", "start", "--rack", "rack-0")), node.Address)
+	// At a low rate, uploads go to volumes on distinct disks, so any one of the four servers may get none.
+	var nodeIndex int
+	cluster.WaitUntil(t, waitTimeout, "a server has files", func() bool {
+		nodeIndex = slices.IndexFunc(c.VolumeServers, func(n *cluster.Node) bool { return n.ReadMetric("smalti_storage_appended_files_total") >= 20 })
+		return nodeIndex >= 0
+	})
+	node, metadataNode := c.VolumeServers[nodeIndex], c.MetadataNodes[0]
+	getRack := func(offset int) string { return fmt.Sprint("rack-", (nodeIndex+offset)%len(c.VolumeServers)) }
+	require.Contains(t, string(c.RunCommand("admin", "maintenance", "start", "--rack", getRack(0))), node.Address)
 	for range 50 {
 		status, reply := cluster.SendRequest("POST", metadataNode.URL("/dir/assign"), nil, "")
 		require.Equal(t, 200, status, reply)
 		require.NotContains(t, reply, node.Address)
 	}
-	waitForSuccess("admin", "ok-to-stop", "--rack", "rack-0")
+	waitForSuccess("admin", "ok-to-stop", "--rack", getRack(0))
 	// Two of any three other racks share a volume with it.
-	output, _ := c.NewCommand("admin", "ok-to-stop", "--rack", "rack-1").CombinedOutput()
+	output, _ := c.NewCommand("admin", "ok-to-stop", "--rack", getRack(1)).CombinedOutput()
 	if !strings.Contains(string(output), "fewer than two verified copies") {
-		requireRefusal("fewer than two verified copies", "admin", "ok-to-stop", "--rack", "rack-2")
+		requireRefusal("fewer than two verified copies", "admin", "ok-to-stop", "--rack", getRack(2))
 	}
 
 	// With one server outside maintenance, uploads and the status must treat the others as usual.
 	for _, action := range [][]string{{"start", "--for", "1m"}, {"stop"}} {
 		var commands errgroup.Group
-		for _, rack := range []string{"rack-1", "rack-2"} {
+		for _, rack := range []string{getRack(1), getRack(2)} {
 			commands.Go(c.NewCommand(slices.Concat([]string{"admin", "maintenance"}, action, []string{"--rack", rack})...).Run)
 		}
 		require.NoError(t, commands.Wait())
@@ -101,6 +107,6 @@ func TestMaintenanceOfARack(t *testing.T) {
 	cluster.WaitUntil(t, waitTimeout, "the maintenance expires", func() bool { return metadataNode.ReadMetric("smalti_cluster_maintenance_servers") == 0 })
 	requireRefusal("Unreachable volume servers", "status", "--check")
 	cluster.Restart(node)
-	c.RunCommand("admin", "maintenance", "stop", "--rack", "rack-0")
+	c.RunCommand("admin", "maintenance", "stop", "--rack", getRack(0))
 	require.NoError(t, stopLoad())
 }
