@@ -19,7 +19,7 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-// timeoutSlack is how much later than documented a connection may be closed.
+// timeoutSlack is how much earlier or later than documented a connection may be closed.
 const timeoutSlack = 15 * time.Second
 
 // TestDocumentedLimits checks the size limits and timeouts of docs/security.md at a node of
@@ -65,7 +65,7 @@ func TestDocumentedLimits(t *testing.T) {
 			checkTimeout("no handshake", "", 10*time.Second)
 		}
 		checkTimeout("unfinished headers", "GET /healthz"+headers, 10*time.Second)
-		checkTimeout("idle connection", "GET /healthz"+headers+"\r\n", 30*time.Second)
+		checkTimeout("idle connection", "GET /healthz"+headers+"\r\n", 75*time.Second)
 		checkTimeout("stalled body", "POST /submit"+headers+"Content-Length: 100\r\n\r\nx", 30*time.Second)
 	}
 }
@@ -88,5 +88,5 @@ func requireTimeout(t *testing.T, connection net.Conn, timeout time.Duration) {
 	require.NoError(t, connection.SetReadDeadline(start.Add(timeout+timeoutSlack)))
 	reply, err := io.ReadAll(connection)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	require.Greater(t, time.Since(start), timeout/2, "%s", reply)
+	require.Greater(t, time.Since(start), max(timeout/2, timeout-timeoutSlack), "%s", reply)
 }
