@@ -101,6 +101,11 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} volumes keep failing to be erasure-coded", runbook: An encoding keeps failing}
+      - alert: SmaltiErasureOverdue
+        expr: min(smalti_cluster_reclaim_overdue_disks) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} disks may keep deleted files beyond the reclaim deadline", runbook: An erasure is overdue}
       - alert: SmaltiVolumeServersUnreachable
         expr: min(smalti_cluster_unreachable_servers) > 0
         for: 15m

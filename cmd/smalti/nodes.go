@@ -42,6 +42,7 @@ type metadataFlags struct {
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
 	GarbageThreshold  float64       `default:"0.25" help:"Fraction of a replica that must be garbage before it is compacted."`
 	EncodeAfter       time.Duration `default:"720h" help:"Age of a sealed volume at which it is erasure-coded. Its last full replica stays that long again, but at most 24 hours."`
+	ReclaimDeadline   time.Duration `default:"720h" help:"Time after which the bytes of a deleted file are on no disk. Each replica or stripe with a delete is rewritten once in 3/4 of it."`
 }
 
 func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
@@ -54,6 +55,8 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 		return metaserver.Config{}, fmt.Errorf("--address %s is not in --metadata %v", f.Address, f.Metadata)
 	case !(f.GarbageThreshold > 0 && f.GarbageThreshold <= 1):
 		return metaserver.Config{}, fmt.Errorf("--garbage-threshold is %v, expected a fraction above 0 and up to 1", f.GarbageThreshold)
+	case f.ReclaimDeadline < time.Second:
+		return metaserver.Config{}, fmt.Errorf("--reclaim-deadline is %s, expected at least 1s", f.ReclaimDeadline)
 	case f.EncodeAfter < 0:
 		return metaserver.Config{}, fmt.Errorf("--encode-after is %s, but must not be negative", f.EncodeAfter)
 	case f.VolumeSize == 0 || f.RepairGracePeriod <= 0:
@@ -62,7 +65,7 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 	return metaserver.Config{
 		ClusterID: f.ClusterID, Directory: f.DataDir, Addresses: f.Metadata, NodeIndex: index, Version: version.Get(),
 		VolumeSizeBytes: uint64(f.VolumeSize), RepairGracePeriod: f.RepairGracePeriod, GarbageThreshold: f.GarbageThreshold,
-		SharesBatchSignatures: f.SharedBatchSignatures, EncodeAfter: max(f.EncodeAfter, time.Nanosecond),
+		SharesBatchSignatures: f.SharedBatchSignatures, EncodeAfter: max(f.EncodeAfter, time.Nanosecond), ReclaimDeadline: f.ReclaimDeadline,
 	}, nil
 }
 

@@ -6,12 +6,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/command/cli"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -37,6 +40,14 @@ func startWithSmallFile(t *testing.T, serverCount int) (c *cluster.Cluster, id f
 	})
 	id, err := fileid.Parse(batch.FIDs[0])
 	require.NoError(t, err)
+	// A written copy counts as garbage until its sync has ended.
+	cluster.WaitUntil(t, waitTimeout, "three replicas have synced both files", func() bool {
+		listing := new(protocol.ListVolumeDetailsResponse)
+		require.NoError(t, protojson.Unmarshal(c.RunCommand("admin", "volumes", fmt.Sprint(id.Volume), "--json"), listing))
+		return !slices.ContainsFunc(listing.Volumes[0].Replicas, func(replica *protocol.ReplicaDetail) bool {
+			return replica.SizeBytes-replica.GarbageBytes < uint64(len(liveContent)+len(deletedContent))
+		})
+	})
 	return c, id, c.FindNode(batch.URL)
 }
 

@@ -103,7 +103,7 @@ func (s *simulation) recordAnswer(a *answer) *answer {
 	case http.StatusCreated:
 		s.monitor.emitEvent(uploadAcknowledged, s.findMachine(a.route))
 	case http.StatusAccepted:
-		f.isDeleted = true
+		f.isDeleted, f.deleteTime = true, time.Now()
 		s.monitor.emitEvent(deleteAcknowledged, s.findMachine(a.route))
 	}
 	return a

@@ -81,6 +81,7 @@ func (s *simulation) addMetadataNode(index int) {
 		return metaserver.Config{
 			ClusterID: clusterID, FileSystem: system, Directory: directory, Addresses: s.metadataAddresses, NodeIndex: index,
 			VolumeSizeBytes: 16 << 20, RepairGracePeriod: repairGracePeriod, GarbageThreshold: garbageThreshold, EncodeAfter: s.getEncodeAfter(), FirstVolumeID: s.firstVolumeID,
+			ReclaimDeadline: s.getReclaimDeadline(),
 		}
 	}
 	s.labelMachine(m)

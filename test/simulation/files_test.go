@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -53,6 +54,8 @@ type fileState struct {
 	savedRound *round
 	// mayBeDeleted is set when a delete is sent, and isDeleted when it is acknowledged.
 	mayBeDeleted, isDeleted bool
+	// deleteTime is that of the last acknowledgment of a delete.
+	deleteTime time.Time
 	// vanishedRound is the last round in which the saved file was reported as absent.
 	vanishedRound *round
 	// conflictRound is the last round in which an upload got 409.

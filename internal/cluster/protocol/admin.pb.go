@@ -73,8 +73,10 @@ type ClusterStatus struct {
 	// Unless empty, why no client is served, with the command that advances the migration.
 	MigrationError string `protobuf:"bytes,40,opt,name=migration_error,json=migrationError,proto3" json:"migration_error,omitempty"`
 	// The collections that have a volume, sorted by name.
-	Collections   []*CollectionStatus `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
-	Encoding      *EncodingStatus     `protobuf:"bytes,70,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Collections []*CollectionStatus `protobuf:"bytes,50,rep,name=collections,proto3" json:"collections,omitempty"`
+	Encoding    *EncodingStatus     `protobuf:"bytes,70,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	// From cluster version 4 on.
+	Reclaim       *ReclaimStatus `protobuf:"bytes,90,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *ClusterStatus) GetCollections() []*CollectionStatus {
 func (x *ClusterStatus) GetEncoding() *EncodingStatus {
 	if x != nil {
 		return x.Encoding
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetReclaim() *ReclaimStatus {
+	if x != nil {
+		return x.Reclaim
 	}
 	return nil
 }
@@ -1949,7 +1958,7 @@ var File_internal_cluster_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/encoding.proto\x1a(internal/cluster/protocol/metadata.proto\"\xae\n" +
+	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/encoding.proto\x1a(internal/cluster/protocol/metadata.proto\x1a'internal/cluster/protocol/reclaim.proto\"\xe8\n" +
 	"\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
@@ -1984,7 +1993,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\x12'\n" +
 	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\x12C\n" +
 	"\vcollections\x182 \x03(\v2!.smalti.protocol.CollectionStatusR\vcollections\x12;\n" +
-	"\bencoding\x18F \x01(\v2\x1f.smalti.protocol.EncodingStatusR\bencoding\"\x8f\x03\n" +
+	"\bencoding\x18F \x01(\v2\x1f.smalti.protocol.EncodingStatusR\bencoding\x128\n" +
+	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimStatusR\areclaim\"\x8f\x03\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
@@ -2177,10 +2187,11 @@ var file_internal_cluster_protocol_admin_proto_goTypes = []any{
 	(*PauseRequest)(nil),              // 20: smalti.protocol.PauseRequest
 	(*CollectionStatus)(nil),          // 21: smalti.protocol.CollectionStatus
 	(*EncodingStatus)(nil),            // 22: smalti.protocol.EncodingStatus
-	(*Location)(nil),                  // 23: smalti.protocol.Location
-	(DiskHealth)(0),                   // 24: smalti.protocol.DiskHealth
-	(VolumeState)(0),                  // 25: smalti.protocol.VolumeState
-	(*StripeDetail)(nil),              // 26: smalti.protocol.StripeDetail
+	(*ReclaimStatus)(nil),             // 23: smalti.protocol.ReclaimStatus
+	(*Location)(nil),                  // 24: smalti.protocol.Location
+	(DiskHealth)(0),                   // 25: smalti.protocol.DiskHealth
+	(VolumeState)(0),                  // 26: smalti.protocol.VolumeState
+	(*StripeDetail)(nil),              // 27: smalti.protocol.StripeDetail
 }
 var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	2,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
@@ -2189,24 +2200,25 @@ var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	6,  // 3: smalti.protocol.ClusterStatus.compactions:type_name -> smalti.protocol.Compaction
 	21, // 4: smalti.protocol.ClusterStatus.collections:type_name -> smalti.protocol.CollectionStatus
 	22, // 5: smalti.protocol.ClusterStatus.encoding:type_name -> smalti.protocol.EncodingStatus
-	23, // 6: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
-	4,  // 7: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
-	3,  // 8: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
-	24, // 9: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
-	9,  // 10: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
-	25, // 11: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
-	10, // 12: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
-	26, // 13: smalti.protocol.VolumeDetail.stripe:type_name -> smalti.protocol.StripeDetail
-	5,  // 14: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
-	18, // 15: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 16: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
-	18, // 17: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 18: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 6: smalti.protocol.ClusterStatus.reclaim:type_name -> smalti.protocol.ReclaimStatus
+	24, // 7: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
+	4,  // 8: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
+	3,  // 9: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
+	25, // 10: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
+	9,  // 11: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
+	26, // 12: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
+	10, // 13: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
+	27, // 14: smalti.protocol.VolumeDetail.stripe:type_name -> smalti.protocol.StripeDetail
+	5,  // 15: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
+	18, // 16: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 17: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
+	18, // 18: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 19: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_admin_proto_init() }
@@ -2217,6 +2229,7 @@ func file_internal_cluster_protocol_admin_proto_init() {
 	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_encoding_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
+	file_internal_cluster_protocol_reclaim_proto_init()
 	file_internal_cluster_protocol_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -900,7 +900,9 @@ type DiskStatus struct {
 	// The content of sealed volumes that is neither committed nor deleted, and is kept.
 	UncommittedBytes uint64 `protobuf:"varint,13,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
 	// The content that may be saved files and that the metadata lacks, as after a recovery without this disk.
-	UnknownBytes  uint64 `protobuf:"varint,14,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
+	UnknownBytes uint64 `protobuf:"varint,14,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
+	// Absent until the disk has been inspected. From cluster version 4 on.
+	Reclaim       *ReclaimReport `protobuf:"bytes,90,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1012,13 @@ func (x *DiskStatus) GetUnknownBytes() uint64 {
 		return x.UnknownBytes
 	}
 	return 0
+}
+
+func (x *DiskStatus) GetReclaim() *ReclaimReport {
+	if x != nil {
+		return x.Reclaim
+	}
+	return nil
 }
 
 // Volume is the ordered state of one volume, as its volume servers need it.
@@ -2248,9 +2257,11 @@ type HeartbeatResponse struct {
 	// The number of volume servers, which share the calls that the metadata nodes can serve.
 	ServerCount uint32 `protobuf:"varint,7,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	// The last slot that changed a group in which the server has or had a member; see ListShardGroupsRequest.
-	GroupSlot     uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupSlot uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
+	// The setting of the answering node. 0 before cluster version 4.
+	ReclaimDeadlineMilliseconds int64 `protobuf:"varint,90,opt,name=reclaim_deadline_milliseconds,json=reclaimDeadlineMilliseconds,proto3" json:"reclaim_deadline_milliseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -2335,6 +2346,13 @@ func (x *HeartbeatResponse) GetServerCount() uint32 {
 func (x *HeartbeatResponse) GetGroupSlot() uint64 {
 	if x != nil {
 		return x.GroupSlot
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetReclaimDeadlineMilliseconds() int64 {
+	if x != nil {
+		return x.ReclaimDeadlineMilliseconds
 	}
 	return 0
 }
@@ -3461,7 +3479,7 @@ var File_internal_cluster_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a,internal/cluster/protocol/registration.proto\x1a&internal/cluster/protocol/stripe.proto\"_\n" +
+	"(internal/cluster/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a'internal/cluster/protocol/reclaim.proto\x1a,internal/cluster/protocol/registration.proto\x1a&internal/cluster/protocol/stripe.proto\"_\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -3523,7 +3541,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\ffenced_disks\x18\a \x03(\v2\x1b.smalti.protocol.FencedDiskR\vfencedDisks\x12\x12\n" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xaa\x03\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xe4\x03\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -3537,7 +3555,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
-	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xcc\a\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\x128\n" +
+	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xcc\a\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3661,7 +3680,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\x12#\n" +
 	"\rstripe_number\x18F \x01(\rR\fstripeNumber\x120\n" +
 	"\x14stripe_garbage_bytes\x18G \x01(\x04R\x12stripeGarbageBytes\x12$\n" +
-	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xeb\x02\n" +
+	"\x0ereads_per_hour\x18H \x01(\rR\freadsPerHour\"\xaf\x03\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3672,7 +3691,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12!\n" +
 	"\fserver_count\x18\a \x01(\rR\vserverCount\x12\x1d\n" +
 	"\n" +
-	"group_slot\x18F \x01(\x04R\tgroupSlot\"]\n" +
+	"group_slot\x18F \x01(\x04R\tgroupSlot\x12B\n" +
+	"\x1dreclaim_deadline_milliseconds\x18Z \x01(\x03R\x1breclaimDeadlineMilliseconds\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x8c\x02\n" +
@@ -3831,14 +3851,15 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*DiskGrant)(nil),             // 43: smalti.protocol.DiskGrant
 	(*DiskInUse)(nil),             // 44: smalti.protocol.DiskInUse
 	(*FencedDisk)(nil),            // 45: smalti.protocol.FencedDisk
-	(*ImportState)(nil),           // 46: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 47: smalti.protocol.ImportSettings
-	(*Membership)(nil),            // 48: smalti.protocol.Membership
-	(*ExpiryMark)(nil),            // 49: smalti.protocol.ExpiryMark
-	(*Stripe)(nil),                // 50: smalti.protocol.Stripe
-	(*Collection)(nil),            // 51: smalti.protocol.Collection
-	(*ShardReport)(nil),           // 52: smalti.protocol.ShardReport
-	(*DeleteCoordinator)(nil),     // 53: smalti.protocol.DeleteCoordinator
+	(*ReclaimReport)(nil),         // 46: smalti.protocol.ReclaimReport
+	(*ImportState)(nil),           // 47: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 48: smalti.protocol.ImportSettings
+	(*Membership)(nil),            // 49: smalti.protocol.Membership
+	(*ExpiryMark)(nil),            // 50: smalti.protocol.ExpiryMark
+	(*Stripe)(nil),                // 51: smalti.protocol.Stripe
+	(*Collection)(nil),            // 52: smalti.protocol.Collection
+	(*ShardReport)(nil),           // 53: smalti.protocol.ShardReport
+	(*DeleteCoordinator)(nil),     // 54: smalti.protocol.DeleteCoordinator
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3854,53 +3875,54 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	45, // 10: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
 	42, // 11: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
 	0,  // 12: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
-	1,  // 13: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 14: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	46, // 15: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	47, // 16: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	48, // 17: smalti.protocol.Volume.membership:type_name -> smalti.protocol.Membership
-	40, // 18: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
-	49, // 19: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	50, // 20: smalti.protocol.Volume.stripe:type_name -> smalti.protocol.Stripe
-	50, // 21: smalti.protocol.Volume.pending_stripe:type_name -> smalti.protocol.Stripe
-	3,  // 22: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	42, // 23: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 24: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 25: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	51, // 26: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
-	42, // 27: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 28: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	42, // 29: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 30: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	21, // 31: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	19, // 32: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
-	42, // 33: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	52, // 34: smalti.protocol.HeartbeatRequest.shard_report:type_name -> smalti.protocol.ShardReport
-	20, // 35: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
-	15, // 36: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	47, // 37: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	42, // 38: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 39: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	42, // 40: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	53, // 41: smalti.protocol.DeleteRequest.coordinators:type_name -> smalti.protocol.DeleteCoordinator
-	42, // 42: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	28, // 43: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	42, // 44: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	29, // 45: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 46: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	32, // 47: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 48: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 49: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 50: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	42, // 51: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 52: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	29, // 53: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // 54: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	46, // 13: smalti.protocol.DiskStatus.reclaim:type_name -> smalti.protocol.ReclaimReport
+	1,  // 14: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 15: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
+	47, // 16: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	48, // 17: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	49, // 18: smalti.protocol.Volume.membership:type_name -> smalti.protocol.Membership
+	40, // 19: smalti.protocol.Volume.class:type_name -> smalti.protocol.VolumeClass
+	50, // 20: smalti.protocol.Volume.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	51, // 21: smalti.protocol.Volume.stripe:type_name -> smalti.protocol.Stripe
+	51, // 22: smalti.protocol.Volume.pending_stripe:type_name -> smalti.protocol.Stripe
+	3,  // 23: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	42, // 24: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 25: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 26: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	52, // 27: smalti.protocol.SyncResponse.collections:type_name -> smalti.protocol.Collection
+	42, // 28: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 29: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	42, // 30: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 31: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	21, // 32: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	19, // 33: smalti.protocol.HeartbeatRequest.peer_report:type_name -> smalti.protocol.PeerReport
+	42, // 34: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	53, // 35: smalti.protocol.HeartbeatRequest.shard_report:type_name -> smalti.protocol.ShardReport
+	20, // 36: smalti.protocol.PeerReport.silent_peers:type_name -> smalti.protocol.SilentPeer
+	15, // 37: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	48, // 38: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	42, // 39: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 40: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	42, // 41: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	54, // 42: smalti.protocol.DeleteRequest.coordinators:type_name -> smalti.protocol.DeleteCoordinator
+	42, // 43: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	28, // 44: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	42, // 45: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	29, // 46: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 47: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	32, // 48: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 49: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 50: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 51: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	42, // 52: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 53: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	29, // 54: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // 55: smalti.protocol.ClearVoterRequest.seen_history:type_name -> smalti.history.Position
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }
@@ -3911,6 +3933,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_peer_reads_proto_init()
+	file_internal_cluster_protocol_reclaim_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
 	file_internal_cluster_protocol_stripe_proto_init()
 	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}

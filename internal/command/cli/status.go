@@ -96,7 +96,7 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	fmt.Printf("Cluster %s is %s, as seen from %s\n", quoteText(overview.ClusterID), health, overview.Address)
 	causes := slices.Clone(overview.Problems)
-	for _, question := range overview.ListQuestions() {
+	for _, question := range append(overview.ListQuestions(), statuspage.Question{Subject: "Deletes", Verdict: overview.Deletes}) {
 		fmt.Printf("%-8s %s\n", question.Subject, quoteText(cmp.Or(question.Summary, "not reported by this node's release")))
 		causes = slices.DeleteFunc(causes, func(problem string) bool { return problem == question.String() })
 	}

@@ -47,6 +47,7 @@ type Layout struct {
 	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
 
 	SharedBatchSignatures *bool          `json:"shared_batch_signatures" help:"As for the metadata and gateway commands."`
+	ReclaimDeadline       *time.Duration `json:"reclaim_deadline" placeholder:"DURATION" help:"As for the metadata command."`
 	EncodeAfter           *time.Duration `json:"encode_after" placeholder:"DURATION" help:"As for the metadata command."`
 	CacheMaxAge           *time.Duration `json:"cache_max_age" placeholder:"DURATION" help:"As for the volume and gateway commands."`
 
@@ -102,6 +103,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 
 		SharedBatchSignatures: cmp.Or(flags.SharedBatchSignatures, stored.SharedBatchSignatures),
 		EncodeAfter:           cmp.Or(flags.EncodeAfter, stored.EncodeAfter),
+		ReclaimDeadline:       cmp.Or(flags.ReclaimDeadline, stored.ReclaimDeadline),
 		CacheMaxAge:           cmp.Or(flags.CacheMaxAge, stored.CacheMaxAge),
 
 		DisableIndex:  cmp.Or(flags.DisableIndex, stored.DisableIndex),
@@ -132,6 +134,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--repair-grace-period is %v, expected a positive duration", l.RepairGracePeriod)
 	case l.EncodeAfter != nil && *l.EncodeAfter < 0:
 		return fmt.Errorf("--encode-after is %v, but must not be negative", *l.EncodeAfter)
+	case l.ReclaimDeadline != nil && *l.ReclaimDeadline < time.Second:
+		return fmt.Errorf("--reclaim-deadline is %v, expected at least 1s", *l.ReclaimDeadline)
 	case l.Zones < 0:
 		return fmt.Errorf("--zones is %d, expected a positive number", l.Zones)
 	case l.Racks > 0 && l.Racks < l.Zones:
@@ -173,6 +177,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
 		}
 		arguments = appendFlag(arguments, "encode-after", l.EncodeAfter)
+		arguments = appendFlag(arguments, "reclaim-deadline", l.ReclaimDeadline)
 		arguments = appendFlag(arguments, "shared-batch-signatures", l.SharedBatchSignatures)
 		if l.hasIndex() {
 			arguments = append(arguments, "--index", strings.Join(l.listIndexAddresses(), ","))

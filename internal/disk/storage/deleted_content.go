@@ -42,3 +42,12 @@ func (d *Disk) ExpireJournal(ctx context.Context) error {
 		}
 	}
 }
+
+// CheckNoOrphanFiles fails if the directory has files of a former disk, whose content no code erases.
+func (d *Disk) CheckNoOrphanFiles() error {
+	names, err := d.Guard().ReadDir(d.Directory())
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, orphanSuffix) }); index >= 0 {
+		return fmt.Errorf(`it has files of a former disk, such as %s; remove them once every file has its copies`, names[index])
+	}
+	return err
+}

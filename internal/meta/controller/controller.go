@@ -169,6 +169,7 @@ func (c *Controller) observeState() {
 			for _, status := range heartbeat.Replicas {
 				c.queue.add(status.Volume)
 			}
+			c.enqueueReclaimRequests(heartbeat)
 		},
 		Restored: func(uint64) { c.sweep.requestFastPass() },
 	})

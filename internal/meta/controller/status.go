@@ -54,6 +54,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 			status.UncommittedBytes += disk.UncommittedBytes
 		}
 	}
+	status.Reclaim = c.describeReclaim(status.Servers)
 	return status
 }
 

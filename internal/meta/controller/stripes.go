@@ -88,7 +88,7 @@ func (c *Controller) startClockRead(ctx context.Context, now time.Time) {
 
 // planGroups returns nil in most rounds, since it visits every member of every group.
 func (c *Controller) planGroups(ctx context.Context, planner *scheduler.Planner, now time.Time) *metadata.ChangeGroups {
-	if planner.UsesStripes() {
+	if planner.UsesStripes() || c.state.CheckFinalized() == nil { // The status needs the time for the reclaim deadline.
 		c.startClockRead(ctx, now)
 	}
 	c.stripes.updateStalls(c.state, now)

@@ -27,6 +27,8 @@ type Config struct {
 	GarbageThreshold float64
 	// EncodeAfter is the age of a sealed volume at which it is erasure-coded. With 0, no volume is.
 	EncodeAfter time.Duration
+	// ReclaimDeadline is the time after which no disk may have the bytes of a deleted file. The default is 30 days.
+	ReclaimDeadline time.Duration
 	// SharesBatchSignatures makes the fid of /dir/assign valid for every file of its batch, with the suffix _N.
 	SharesBatchSignatures bool
 	// FirstVolumeID is used only by Bootstrap, and must be the same on every node. The default is 1.

@@ -130,6 +130,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, ServerCount: serverCount, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
 			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0, GroupSlot: s.state.GetGroupSlot(call.request.Server),
+			ReclaimDeadlineMilliseconds: s.controller.GetReclaimDeadline().Milliseconds(),
 		}, nil)
 	}
 }

@@ -65,6 +65,7 @@ var _ node.Service = (*Server)(nil)
 func New(config Config, environment node.Environment) (*Server, error) {
 	policy, err := scheduler.Config{
 		VolumeSizeBytes: config.VolumeSizeBytes, GarbageThreshold: config.GarbageThreshold, RepairGracePeriod: config.RepairGracePeriod, EncodeAfter: config.EncodeAfter,
+		ReclaimDeadline: config.ReclaimDeadline,
 	}.Resolve()
 	if err != nil {
 		return nil, err

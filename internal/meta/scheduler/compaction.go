@@ -37,7 +37,7 @@ func IsCompacting(status metadata.VolumeStatus) bool {
 func (p *Planner) PlanCompaction(status metadata.VolumeStatus, minRatio float64) []*metadata.VolumeChange {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
 	if !IsCompacting(status) { // A replica that keeps failing never releases its grant.
-		v.grantCompaction(func(report metadata.ReplicaReport) bool { return HasGarbage(report, minRatio) })
+		v.grantCompaction(func(_ uint32, report metadata.ReplicaReport) bool { return HasGarbage(report, minRatio) })
 	}
 	return v.Changes
 }
@@ -54,8 +54,8 @@ func (v *volumePlanner) planCompaction() {
 	if v.isGrantInUse(threshold) {
 		return
 	}
-	granted := !v.settings.CompactionPaused && v.grantCompaction(func(report metadata.ReplicaReport) bool {
-		return HasGarbage(report, threshold) && (!report.Uploading || report.GarbageBytes >= minGarbageDuringUploads)
+	granted := !v.settings.CompactionPaused && v.grantCompaction(func(replicaID uint32, report metadata.ReplicaReport) bool {
+		return HasGarbage(report, threshold) && (!report.Uploading || report.GarbageBytes >= minGarbageDuringUploads) || v.isReplicaReclaimDue(replicaID, report)
 	})
 	if !granted && v.CompactingReplica != 0 {
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_FINISH_COMPACTION})
@@ -71,7 +71,7 @@ func (v *volumePlanner) isGrantInUse(threshold float64) bool {
 		}
 		report := v.Statuses[index].ReplicaReport
 		if report.FinishedCompactionGrant < v.CompactionGrant ||
-			HasGarbage(report, threshold) && v.ages.CompactionGrant < failedCompactionDelay {
+			(HasGarbage(report, threshold) || report.CompactionFailed) && v.ages.CompactionGrant < failedCompactionDelay {
 			v.HasFailedCompaction = !IsCompacting(v.VolumeStatus)
 			v.revisitAfter(retryDelay)
 			return true
@@ -82,11 +82,11 @@ func (v *volumePlanner) isGrantInUse(threshold float64) bool {
 
 // grantCompaction chooses the replica that was compacted longest ago, so that
 // one that keeps failing does not starve the others.
-func (v *volumePlanner) grantCompaction(isDue func(metadata.ReplicaReport) bool) (granted bool) {
+func (v *volumePlanner) grantCompaction(isDue func(replicaID uint32, report metadata.ReplicaReport) bool) (granted bool) {
 	chosen := -1
 	for index, replica := range v.Replicas {
 		d, report := v.getDisk(replica), v.Statuses[index].ReplicaReport
-		if !isDue(report) || !d.isAvailable() {
+		if !isDue(replica.ID, report) || !d.isAvailable() {
 			continue
 		}
 		// Compactions that run together need space for all their copies.

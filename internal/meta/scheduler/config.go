@@ -19,6 +19,7 @@ const (
 	DefaultGarbageThreshold  = 0.25
 	DefaultRepairGracePeriod = 5 * time.Minute
 	DefaultAssignLifetime    = time.Minute
+	DefaultReclaimDeadline   = 30 * 24 * time.Hour
 )
 
 // Config holds the operator's parameters. A zero field selects its default.
@@ -33,6 +34,8 @@ type Config struct {
 	AssignLifetime time.Duration
 	// EncodeAfter is the age of a sealed volume at which it is encoded. It has no default here: with 0, no volume gets its first stripe.
 	EncodeAfter time.Duration
+	// ReclaimDeadline is the time after which no disk may have the bytes of a deleted file.
+	ReclaimDeadline time.Duration
 }
 
 // Resolve returns the configuration with its defaults, or an error that names a field out of range.
@@ -49,5 +52,6 @@ func (c Config) Resolve() (Config, error) {
 		RepairGracePeriod: cmp.Or(c.RepairGracePeriod, DefaultRepairGracePeriod),
 		AssignLifetime:    cmp.Or(c.AssignLifetime, DefaultAssignLifetime),
 		EncodeAfter:       c.EncodeAfter,
+		ReclaimDeadline:   cmp.Or(c.ReclaimDeadline, DefaultReclaimDeadline),
 	}, nil
 }

@@ -154,6 +154,8 @@ func (v *volumePlanner) isEncodingDue() bool {
 		return true // That succeeds if the lost blocks are in different rows, or only in deleted files or in those that index replicas have copied.
 	case v.stripes.HasCode() && !v.stripes.CanSpread(v.Stripe.Group.Code):
 		return true
+	case v.isStripeReclaimDue():
+		return !v.settings.CompactionPaused
 	}
 	garbageBytes := GetStripeGarbageBytes(v.VolumeStatus)
 	return !v.settings.CompactionPaused && garbageBytes > 0 && float64(garbageBytes) >= v.config.GarbageThreshold*float64(v.Stripe.GetImageBytes())

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -73,6 +74,8 @@ type Planner struct {
 	classes  classVolumes
 	// detachedUploads is the cache of hasDetachedUpload.
 	detachedUploads map[uint32]bool
+	// reclaimRequests is the cache of listReclaimRequests.
+	reclaimRequests map[uint32][]*protocol.ReclaimRequest
 	// unlimited lifts the job limits, to plan all of an operation at once.
 	unlimited bool
 	// isUsageInconsistent is set if the disks' usage may include replicas whose moves have ended.

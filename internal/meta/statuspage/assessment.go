@@ -77,7 +77,7 @@ func (o *Overview) assess(probeResults []error) {
 			o.ServerStates[server.Id] = AssessServer(server)
 		}
 	}
-	o.Racks = o.Storage.SummarizeRacks()
+	o.Racks, o.Deletes = o.Storage.SummarizeRacks(), o.assessReclaim()
 	o.Problems, o.Warnings = o.findProblems(), o.findZoneWarnings()
 }
 

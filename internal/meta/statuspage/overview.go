@@ -21,6 +21,8 @@ type Overview struct {
 	Uploads Verdict `json:"uploads"`
 	Reads   Verdict `json:"reads"`
 	Data    Verdict `json:"data"`
+	// Deletes says up to which time the bytes of deleted files are erased. It is a problem only with LevelFailing.
+	Deletes Verdict `json:"deletes"`
 	// Problems is empty in a healthy cluster.
 	Problems []string `json:"problems"`
 	// Warnings are risks in the configuration, which do not make the cluster unhealthy.

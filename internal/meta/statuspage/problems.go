@@ -81,6 +81,7 @@ func (o *Overview) findProblems() []string {
 	if o.IsCurrent {
 		problems.addStorageProblems(o.Storage.ClusterStatus, o.RefusedServers)
 	}
+	problems.add(o.Deletes.Level == LevelFailing, Question{"Deletes", o.Deletes}.String())
 	problems.addIndexProblems(o.Index)
 	return problems
 }

@@ -34,6 +34,7 @@ type heartbeatState struct {
 	isDuplicate atomic.Bool
 	peerReport  atomic.Pointer[protocol.PeerReport]
 	shards      shardState
+	reclaim     reclaimState
 	// importSettings are the newest in any response.
 	importSettings atomic.Pointer[protocol.ImportSettings]
 	// lastSyncTime is the start of the last heartbeat whose changes were applied.
@@ -130,6 +131,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	if s.config.Version.Get() >= version.Cluster4 {
 		request.MachineId, request.PeerReport = new(s.config.MachineID), state.peerReport.Load()
 		request.ShardReport = state.shards.describeShards(state.registration)
+		state.reclaim.addReports(request.Disks)
 	}
 	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {
@@ -160,6 +162,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	s.metadata.group.SetAddresses(response.Members)
 	s.pacer.setServerCount(int(response.ServerCount))
 	state.shards.groupSlot.Store(max(state.shards.groupSlot.Load(), response.GroupSlot))
+	state.reclaim.deadlineMilliseconds.Store(response.ReclaimDeadlineMilliseconds)
 	s.inventory.SetCompactionPaused(response.CompactionPaused)
 	if settings := response.ImportSettings; settings.GetRevision() > s.GetImportSettings().GetRevision() {
 		state.importSettings.Store(settings)

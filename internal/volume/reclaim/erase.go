@@ -28,6 +28,11 @@ func discardCopies(store *storage.ReplicaStore, evidence retention.Evidence) err
 	return removeCopies(evidence, store.DiscardCopies)
 }
 
+// deleteCopies leaves a tombstone for each copy.
+func deleteCopies(store *storage.ReplicaStore, evidence retention.Evidence) error {
+	return removeCopies(evidence, store.Delete)
+}
+
 // eraseStore takes all keys of store in evidence.Keys.
 func eraseStore(store *storage.ReplicaStore, evidence retention.Evidence, storeEvidence retention.Store) error {
 	evidence.Store = &storeEvidence

@@ -1,5 +1,5 @@
 // Package reclaim erases what a volume server no longer needs: retired replicas, orphaned
-// stores, quarantined copies and abandoned uploads. It also reports what is not erased yet.
+// stores, quarantined copies and abandoned uploads. It also reports what is not erased yet, and enforces the reclaim deadline.
 package reclaim
 
 import (
@@ -9,34 +9,40 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
+	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+	"github.com/mosaic-lens/smalti/internal/volume/repair"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/shards"
 )
 
 // Service reclaims the space of one volume server. Its only goroutines are disk workers, which replica.Manager.Run joins.
 type Service struct {
-	manager *replica.Manager
-	config  replica.Config
-	session *metaclient.Session
-	deletes *deletion.Service
-	shards  *shards.Service
-	ctx     context.Context
+	manager     *replica.Manager
+	config      replica.Config
+	session     *metaclient.Session
+	deletes     *deletion.Service
+	shards      *shards.Service
+	maintenance *maintenance.Service
+	repairs     *repair.Service
+	ctx         context.Context
 
 	stripeSearches stripeSearches
 	abandonedFiles prometheus.Counter
 }
 
 // New returns a service, and registers its procedures and disk workers.
-func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service) *Service {
+func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service, maintenance *maintenance.Service, repairs *repair.Service) *Service {
 	config := manager.Config()
 	s := &Service{
-		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, ctx: manager.Context(),
+		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, maintenance: maintenance, repairs: repairs,
+		ctx:            manager.Context(),
 		abandonedFiles: config.NewCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
 	}
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
 	protocol.ListRemainingContent.Handle(config.RPC, s.listRemainingContent)
 	manager.AddDiskWorker(s.runErasure)
 	manager.AddDiskWorker(s.runCatalogChecks)
+	manager.AddDiskWorker(s.runInspections)
 	return s
 }

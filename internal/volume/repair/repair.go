@@ -41,6 +41,7 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	if err != nil || len(keys) == 0 {
 		return err
 	}
+	defer r.trackRepair(keys)()
 	files := make([]uint64, len(keys))
 	for index, key := range keys {
 		files[index] = r.PackFile(key)

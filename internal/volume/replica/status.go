@@ -77,6 +77,9 @@ func (r *Replica) FinishCompaction(grant uint64, hasFailed bool) {
 	r.manager.session.RequestHeartbeat()
 }
 
+// GetFinishedGrant returns the argument of the last FinishCompaction, or 0.
+func (r *Replica) GetFinishedGrant() uint64 { return r.status.finishedGrant.Load() }
+
 // SetMissingCount sets the count of saved files without an intact copy that heartbeats report.
 func (r *Replica) SetMissingCount(count uint32) { r.status.missingCount.Store(count) }
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
@@ -18,6 +20,14 @@ func (s *Service) findLoadedDisk(opened *replica.Disk) (*disk, error) {
 		return nil, fmt.Errorf("the shards in %s are not listed yet", opened.Directory())
 	}
 	return d, nil
+}
+
+// WaitUntilListed returns once the shards of a disk are known, or ctx has ended.
+func (s *Service) WaitUntilListed(ctx context.Context, opened *replica.Disk) {
+	const pollInterval = 20 * time.Millisecond
+	for _, err := s.findLoadedDisk(opened); err != nil && async.Sleep(ctx, pollInterval); {
+		_, err = s.findLoadedDisk(opened)
+	}
 }
 
 // AddRemainingContent adds the shards of a disk to content.
@@ -38,27 +48,27 @@ func (s *Service) AddRemainingContent(content *protocol.RemainingContent, opened
 
 // VisitInspections calls visit with a function for each shard of a disk, which returns nil if the shard has no bytes of deleted files.
 // The volume of a shard whose descriptor is unreadable is 0.
-func (s *Service) VisitInspections(opened *replica.Disk, visit func(volume uint32, inspect func(context.Context) *protocol.DeletedContent)) {
-	visitObstacle := func(volume uint32, obstacle string) {
-		visit(volume, func(context.Context) *protocol.DeletedContent {
+func (s *Service) VisitInspections(opened *replica.Disk, visit func(volume uint32, name string, inspect func(context.Context) *protocol.DeletedContent)) {
+	visitObstacle := func(volume uint32, name, obstacle string) {
+		visit(volume, name, func(context.Context) *protocol.DeletedContent {
 			return &protocol.DeletedContent{Volume: volume, Obstacle: obstacle}
 		})
 	}
 	d, err := s.findLoadedDisk(opened)
 	if err != nil {
-		visitObstacle(0, err.Error())
+		visitObstacle(0, "shards", err.Error())
 		return
 	}
 	for _, w := range d.listWrites() {
-		visitObstacle(w.volume, fmt.Sprintf("shard %s is being written", w.id))
+		visitObstacle(w.volume, w.id.String(), fmt.Sprintf("shard %s is being written", w.id))
 	}
 	for _, id := range d.listShards() {
 		stored, _ := d.getShard(id)
 		if stored.origin == nil {
-			visitObstacle(0, fmt.Sprintf("shard %s in %s is corrupt", id, d.Directory()))
+			visitObstacle(0, id.String(), fmt.Sprintf("shard %s in %s is corrupt", id, d.Directory()))
 			continue
 		}
-		visit(stored.origin.volume, func(ctx context.Context) *protocol.DeletedContent {
+		visit(stored.origin.volume, id.String(), func(ctx context.Context) *protocol.DeletedContent {
 			content, err := s.findDeletedFiles(ctx, d, id, stored)
 			if err != nil {
 				return &protocol.DeletedContent{Volume: stored.origin.volume, Obstacle: err.Error()}

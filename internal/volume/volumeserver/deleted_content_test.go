@@ -14,7 +14,7 @@ func TestDeletedContentIsFoundInADownloadAndInARetiredReplica(t *testing.T) {
 	id := c.save(makeContent(1, smallSize))
 	c.waitForHolders(id, 3)
 	findContents := func() []*protocol.DeletedContent {
-		response, err := c.a.findDeletedContent(t.Context(), new(protocol.FindDeletedContentRequest))
+		response, err := c.a.reclaimer.FindDeletedContent(t.Context(), new(protocol.FindDeletedContentRequest))
 		require.NoError(t, err)
 		return response.Contents
 	}

@@ -27,7 +27,7 @@ func (s *Server) registerProcedures(server *rpc.Server) {
 	protocol.Remove.Handle(server, s.handleRemove)
 	protocol.Abandon.Handle(server, s.handleAbandon)
 	protocol.AnnounceUpload.Handle(server, s.handleAnnounceUpload)
-	protocol.FindDeletedContent.Handle(server, s.findDeletedContent)
+	protocol.FindDeletedContent.Handle(server, s.reclaimer.FindDeletedContent)
 }
 
 func (s *Server) handleAnnounceUpload(ctx context.Context, request *protocol.PutRequest) (*protocol.Empty, error) {

@@ -111,7 +111,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, s.newMaintainedReplica, config.Maintenance, environment.Logger, environment.Metrics)
-	s.reclaimer = reclaim.New(s.manager, s.deletes, shards.New(s.manager, s.readBuffers, s.maintenance.GetThrottles))
+	s.reclaimer = reclaim.New(s.manager, s.deletes, shards.New(s.manager, s.readBuffers, s.maintenance.GetThrottles), s.maintenance, s.repairs)
 	s.encoding = encoding.New(s.manager, s.maintenance.GetThrottles)
 	s.imported = serve.New(s.session, &serve.Parts{
 		OpenDownload: s.openDownload, Manager: s.manager, Reads: s.reads, Deletes: s.deletes,

@@ -80,6 +80,7 @@ tests:
       - {series: 'smalti_cluster_no_copy_volumes{instance="m1"}', values: 0+0x16 7+0x4 0+0x400}
       - {series: 'smalti_cluster_stuck_drains{instance="m1"}', values: 0+0x300 1+0x100}
       - {series: 'smalti_cluster_failing_encodings{instance="m1"}', values: 0+0x9 1+0x400}
+      - {series: 'smalti_cluster_reclaim_overdue_disks{instance="m1"}', values: 0+0x9 1+0x400}
     promql_expr_test:
       - {expr: *firing, eval_time: 11m}
       - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="SmaltiLastCopy"}', value: 1}]}
@@ -91,6 +92,7 @@ tests:
           - {labels: '{alertname="SmaltiVolumeServersUnreachable"}', value: 1}
           - {labels: '{alertname="SmaltiDrainStuck"}', value: 1}
           - {labels: '{alertname="SmaltiEncodingFails"}', value: 1}
+          - {labels: '{alertname="SmaltiErasureOverdue"}', value: 1}
 
   - name: a certificate and a token near their expiry, beside tokens that are renewed all the time
     interval: 4m

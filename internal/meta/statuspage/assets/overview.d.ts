@@ -22,8 +22,9 @@ interface ClusterStatus {
   liveFileCount: string; missingCopyCount: string; unavailableCopyCount: string; freeBytes: string; storedBytes: string; garbageBytes: string;
   writableVolumeCount: string; drainingVolumeCount: string; sealedVolumeCount: string;
   moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];
-  rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean; encoding: EncodingStatus | null;
+  rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean; encoding: EncodingStatus | null; reclaim: ReclaimStatus | null;
 }
+interface ReclaimStatus { erasedBeforeUnixMilli: string; overdueDiskCount: number; absentDiskCount: number }
 interface EncodingStatus { encodedVolumeCount: string; pendingVolumeCount: string; shardBytes: string; volumeCountsByTolerance: string[] }
 interface ServerStatus { id: number; location: { address: string; zone: string }; rack: string; reachable: boolean; disks: DiskDetail[] }
 interface DiskDetail { capacityBytes: string; freeBytes: string; replicaCount: number; missing: boolean; path: string; reason: string }

@@ -35,6 +35,11 @@ function renderTotals({ storage, isCurrent }) {
     ["Free", isCurrent ? formatBytes(storage.freeBytes) : "?", "on disks in service"],
     ["Volume servers", `${isCurrent ? servers.length : "?"} of ${storage.servers.length}`, `failure domain: ${storage.failureDomain}`],
   ];
+  const reclaim = storage.reclaim;
+  if (reclaim) {
+    const erasedTime = Number(reclaim.erasedBeforeUnixMilli);
+    tiles.push(["Deletes erased up to", erasedTime ? new Date(erasedTime).toISOString().slice(0, 19) + "Z" : "?", `${reclaim.overdueDiskCount} disks overdue, ${reclaim.absentDiskCount} absent`]);
+  }
   const encoding = storage.encoding;
   if (encoding && Number(encoding.encodedVolumeCount) > 0) {
     const tolerances = encoding.volumeCountsByTolerance.map((count, failureCount) => ({ count: Number(count), failureCount })).filter(({ count }) => count > 0);

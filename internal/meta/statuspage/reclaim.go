@@ -1,0 +1,58 @@
+package statuspage
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// timeFormat rounds down, so a printed bound claims no more than the status.
+const timeFormat = "2006-01-02T15:04:05.000Z"
+
+// assessReclaim fails only if a disk is overdue. An unknown age is no problem by itself: a new disk has one for a second.
+func (o *Overview) assessReclaim() Verdict {
+	status := o.Storage.GetReclaim()
+	if status == nil {
+		return newVerdict(LevelUnknown, `no deadline for the erasure of their bytes until "smalti admin finalize"`)
+	}
+	verdict, age := Verdict{Level: LevelOK}, formatMilliseconds(status.OldestAgeMilliseconds)
+	var parts []string
+	if status.OverdueDiskCount > 0 && o.IsCurrent {
+		verdict.Level = LevelFailing
+		parts = append(parts, fmt.Sprintf("OVERDUE on %s, longest on %s (%s)", countDisks(status.OverdueDiskCount), status.OldestDisk, describeObstacle(o.Storage.ClusterStatus)))
+	}
+	if status.ErasedBeforeUnixMilli != 0 {
+		parts = append(parts, "erased up to "+time.UnixMilli(status.ErasedBeforeUnixMilli).UTC().Format(timeFormat), "the oldest that may remain is "+age+" old")
+	} else if parts = append(parts, "unknown on "+countDisks(status.UnknownDiskCount)); verdict.Level == LevelOK {
+		verdict.Level = LevelUnknown
+	}
+	parts = append(parts, "deadline "+formatMilliseconds(status.DeadlineMilliseconds))
+	if status.AbsentDiskCount > 0 {
+		parts = append(parts, countDisks(status.AbsentDiskCount)+" absent")
+	}
+	if status.ClosedReplicaCount > 0 {
+		parts = append(parts, english.Plural(int(status.ClosedReplicaCount), "retired replica", "")+" kept")
+	}
+	verdict.Summary = strings.Join(parts, "; ")
+	return verdict
+}
+
+func describeObstacle(storage *protocol.ClusterStatus) string {
+	fallback := "its compaction or encoding has not finished"
+	if storage.CompactionPaused {
+		fallback = "compaction is paused"
+	}
+	return cmp.Or(storage.Reclaim.Obstacle, fallback)
+}
+
+func countDisks(diskCount uint32) string { return english.Plural(int(diskCount), "disk", "") }
+
+// formatMilliseconds rounds up to seconds.
+func formatMilliseconds(milliseconds int64) string {
+	return (time.Duration(milliseconds+999) * time.Millisecond).Truncate(time.Second).String()
+}

@@ -1,0 +1,33 @@
+package metaclient
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// reclaimState is what heartbeats exchange about the reclaim deadline.
+type reclaimState struct {
+	deadlineMilliseconds atomic.Int64
+	reports              sync.Map // From a disk id to its *protocol.ReclaimReport, also after the disk has failed.
+}
+
+// GetReclaimDeadline returns the setting of the metadata node that answered last. It is 0 before that, and before cluster version 4.
+func (s *Session) GetReclaimDeadline() time.Duration {
+	return time.Duration(s.heartbeats.reclaim.deadlineMilliseconds.Load()) * time.Millisecond
+}
+
+// SetReclaimReport replaces the report that heartbeats carry for a disk. report must not change afterwards.
+func (s *Session) SetReclaimReport(disk uint64, report *protocol.ReclaimReport) {
+	s.heartbeats.reclaim.reports.Store(disk, report)
+}
+
+func (r *reclaimState) addReports(disks []*protocol.DiskStatus) {
+	for _, disk := range disks {
+		if report, found := r.reports.Load(disk.Disk); found {
+			disk.Reclaim = report.(*protocol.ReclaimReport)
+		}
+	}
+}
