@@ -61,6 +61,11 @@ The planner made 8,227 groups, and gave each disk 462 to 560 shards. Reports are
 The members are repeated in each volume that a server lists, because its catalog needs them for a rebuild, and its reads must not wait for another lookup. That is the cost of a restart of all servers. They then also read
 about 4.5 GB of bitmaps (computed), so the total grows by about a quarter. A partition causes only the reports. If that quarter matters, a page of volumes could name each group once; at 8,227 groups, though, a server's 1,350 volumes hardly share any.
 
+## On processes
+
+One run with 18 servers in six racks on tmpfs, at a load average near 90: `admin encode` converted 91 volumes of 8 MiB in 37 s, while none of 4,000 uploads and reads failed.
+Small volumes are limited by the four concurrent encodings and by the heartbeats between the steps, not by their bytes.
+
 ## Wrong guesses
 
 - The first placement sorted all 7,200 disks for each new group. A round took up to 1.2 s, in which that node created no volume. It now sorts once, and the longest round takes 136 ms.
