@@ -58,6 +58,7 @@ type Store struct {
 	setFailure context.CancelCauseFunc
 	// uncheckedBytes were committed since the last check of waitForCompactions.
 	uncheckedBytes uint64
+	recentRows     recentRows
 
 	mutex    sync.Mutex
 	isClosed bool
