@@ -3,6 +3,7 @@ package indexclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,9 @@ type discoveringTransport struct {
 	nodes    GroupTransport
 	// refreshTime is when the last refresh began.
 	refreshTime atomic.Pointer[time.Time]
+	// listingCount rotates the listings over the nodes.
+	listingCount  atomic.Uint64
+	listingHedger rpc.Hedger
 }
 
 func (t *discoveringTransport) SubmitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
@@ -73,7 +77,13 @@ func (t *discoveringTransport) RunQuery(ctx context.Context, query *schema.Query
 	if err := t.ensureAddresses(ctx); err != nil {
 		return nil, err
 	}
-	return t.nodes.RunQuery(ctx, query)
+	if query.GetListObjects() == nil {
+		return t.nodes.RunQuery(ctx, query)
+	}
+	// A page takes a millisecond of CPU, so the listings of one gateway could saturate its preferred node.
+	nodes := t.nodes.Group.Clients()
+	first := t.listingCount.Add(1) % uint64(len(nodes))
+	return indexrpc.Query.CallHedged(ctx, &t.listingHedger, slices.Concat(nodes[first:], nodes[:first]), query)
 }
 
 func (t *discoveringTransport) ensureAddresses(ctx context.Context) error {
