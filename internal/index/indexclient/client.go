@@ -72,6 +72,7 @@ type Result struct {
 type Client struct {
 	transport Transport
 	hasWork   async.Signal
+	lookups   async.Coalescer[[]*lookup]
 
 	mutex     sync.Mutex
 	queue     []*request
@@ -111,13 +112,19 @@ type release struct {
 
 // New returns a client. Operations wait until Run has opened a lease. Queries need none.
 func New(transport Transport) *Client {
-	return &Client{transport: transport, hasWork: async.NewSignal()}
+	c := &Client{transport: transport, hasWork: async.NewSignal()}
+	c.lookups.MaxInFlight, c.lookups.Process = maxInFlightCount, c.sendLookups
+	return c
 }
 
-// RunQuery performs a linearizable read.
+// RunQuery performs a linearizable read. The caller must not modify the bucket of the result.
 func (c *Client) RunQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
+	runAttempt := c.transport.RunQuery
+	if query.GetGetObject() != nil && query.Check() == nil { // An invalid name must not fail other lookups.
+		runAttempt = c.lookUpObject
+	}
 	for {
-		result, err := c.transport.RunQuery(ctx, query)
+		result, err := runAttempt(ctx, query)
 		if code := rpc.CodeOf(err); !code.IsNodeSpecific() || code == rpc.Overloaded || !async.Sleep(ctx, retryDelay) {
 			return result, err
 		}

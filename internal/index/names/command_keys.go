@@ -186,6 +186,12 @@ func ListQueryConflictKeys(query *schema.Query) []uint64 {
 	switch kind := query.Kind.(type) {
 	case *schema.Query_GetObject:
 		return []uint64{configConflictKey, hashName(kind.GetObject.GetBucketId(), kind.GetObject.GetName())}
+	case *schema.Query_GetObjects:
+		keys := []uint64{configConflictKey}
+		for _, name := range kind.GetObjects.GetNames() {
+			keys = append(keys, hashName(kind.GetObjects.BucketId, name))
+		}
+		return keys
 	case *schema.Query_GetBucket, *schema.Query_GetAccessKey:
 		return []uint64{configConflictKey}
 	}

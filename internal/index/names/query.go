@@ -29,6 +29,8 @@ func (s *snapshot) runQuery(query *schema.Query, result *schema.QueryResult) sch
 	switch kind := query.Kind.(type) {
 	case *schema.Query_GetObject:
 		return s.getObject(kind.GetObject, result)
+	case *schema.Query_GetObjects:
+		return s.getObjects(kind.GetObjects, result)
 	case *schema.Query_ListObjects:
 		return s.listObjects(kind.ListObjects, result)
 	case *schema.Query_ListUploads:
@@ -72,6 +74,17 @@ func (s *snapshot) getObject(query *schema.GetObject, result *schema.QueryResult
 	}
 	if result.Object = s.readObject(makeObjectKey(query.BucketId, query.Name)); result.Object == nil {
 		return schema.Status_NO_SUCH_OBJECT
+	}
+	return schema.Status_OK
+}
+
+func (s *snapshot) getObjects(query *schema.GetObjects, result *schema.QueryResult) schema.Status {
+	if result.Bucket = s.readBucket(query.BucketId); result.Bucket == nil {
+		return schema.Status_NO_SUCH_BUCKET
+	}
+	result.Objects = make([]*schema.NamedObject, len(query.Names))
+	for index, name := range query.Names {
+		result.Objects[index] = &schema.NamedObject{Object: s.readObject(makeObjectKey(query.BucketId, name))}
 	}
 	return schema.Status_OK
 }

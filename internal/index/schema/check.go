@@ -18,6 +18,8 @@ const (
 	MaxOperationSize = 256 << 10
 	// MaxItemCount limits the operations of a batch, the other lists of a command, and a page.
 	MaxItemCount = 1000
+	// MaxLookupCount limits the names of GetObjects, and so its result to about 1 MiB.
+	MaxLookupCount = 32
 	// BatchWindow limits the distance of a batch's number from its low-water mark.
 	BatchWindow = 256
 	// MaxNameSize limits an object's name, in bytes.
@@ -154,6 +156,12 @@ func (q *Query) Check() error {
 	switch kind := q.GetKind().(type) {
 	case *Query_GetObject:
 		return checkName(kind.GetObject.GetName())
+	case *Query_GetObjects:
+		err := checkRange("the number of names", len(kind.GetObjects.GetNames()), 1, MaxLookupCount)
+		for _, name := range kind.GetObjects.GetNames() {
+			err = cmp.Or(err, checkName(name))
+		}
+		return err
 	case *Query_ListObjects:
 		return checkLimit(kind.ListObjects.GetRange().GetLimit())
 	case *Query_ListUploads:

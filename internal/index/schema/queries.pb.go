@@ -40,6 +40,7 @@ type Query struct {
 	//	*Query_GetAccessKey
 	//	*Query_ListAccessKeys
 	//	*Query_GetState
+	//	*Query_GetObjects
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Query) GetGetState() *GetState {
 	return nil
 }
 
+func (x *Query) GetGetObjects() *GetObjects {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_GetObjects); ok {
+			return x.GetObjects
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -223,6 +233,10 @@ type Query_GetState struct {
 	GetState *GetState `protobuf:"bytes,11,opt,name=get_state,json=getState,proto3,oneof"`
 }
 
+type Query_GetObjects struct {
+	GetObjects *GetObjects `protobuf:"bytes,12,opt,name=get_objects,json=getObjects,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Kind() {}
 
 func (*Query_ListObjects) isQuery_Kind() {}
@@ -242,6 +256,8 @@ func (*Query_GetAccessKey) isQuery_Kind() {}
 func (*Query_ListAccessKeys) isQuery_Kind() {}
 
 func (*Query_GetState) isQuery_Kind() {}
+
+func (*Query_GetObjects) isQuery_Kind() {}
 
 // GetObject returns bucket and object.
 type GetObject struct {
@@ -296,6 +312,59 @@ func (x *GetObject) GetName() string {
 	return ""
 }
 
+// GetObjects returns bucket, and one element of objects for each name, in order. That has only object, if the name exists.
+type GetObjects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetObjects) Reset() {
+	*x = GetObjects{}
+	mi := &file_internal_index_schema_queries_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetObjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetObjects) ProtoMessage() {}
+
+func (x *GetObjects) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_queries_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetObjects.ProtoReflect.Descriptor instead.
+func (*GetObjects) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetObjects) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *GetObjects) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // NameRange selects a page of a bucket's names. Its strings need not be UTF-8.
 type NameRange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -312,7 +381,7 @@ type NameRange struct {
 
 func (x *NameRange) Reset() {
 	*x = NameRange{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[2]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +393,7 @@ func (x *NameRange) String() string {
 func (*NameRange) ProtoMessage() {}
 
 func (x *NameRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[2]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +406,7 @@ func (x *NameRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRange.ProtoReflect.Descriptor instead.
 func (*NameRange) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NameRange) GetBucketId() uint64 {
@@ -385,7 +454,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[3]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +466,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[3]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +479,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListObjects) GetRange() *NameRange {
@@ -432,7 +501,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[4]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +513,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[4]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +526,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListUploads) GetRange() *NameRange {
@@ -487,7 +556,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[5]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +568,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[5]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +581,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListParts) GetUpload() *UploadRef {
@@ -549,7 +618,7 @@ type LocateParts struct {
 
 func (x *LocateParts) Reset() {
 	*x = LocateParts{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[6]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +630,7 @@ func (x *LocateParts) String() string {
 func (*LocateParts) ProtoMessage() {}
 
 func (x *LocateParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[6]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +643,7 @@ func (x *LocateParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateParts.ProtoReflect.Descriptor instead.
 func (*LocateParts) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateParts) GetUpload() *UploadRef {
@@ -608,7 +677,7 @@ type GetBucket struct {
 
 func (x *GetBucket) Reset() {
 	*x = GetBucket{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[7]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +689,7 @@ func (x *GetBucket) String() string {
 func (*GetBucket) ProtoMessage() {}
 
 func (x *GetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[7]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +702,7 @@ func (x *GetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucket.ProtoReflect.Descriptor instead.
 func (*GetBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBucket) GetName() string {
@@ -655,7 +724,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +736,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +749,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListBuckets) GetPrefix() []byte {
@@ -714,7 +783,7 @@ type GetAccessKey struct {
 
 func (x *GetAccessKey) Reset() {
 	*x = GetAccessKey{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +795,7 @@ func (x *GetAccessKey) String() string {
 func (*GetAccessKey) ProtoMessage() {}
 
 func (x *GetAccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +808,7 @@ func (x *GetAccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessKey.ProtoReflect.Descriptor instead.
 func (*GetAccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetAccessKey) GetId() string {
@@ -760,7 +829,7 @@ type ListAccessKeys struct {
 
 func (x *ListAccessKeys) Reset() {
 	*x = ListAccessKeys{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +841,7 @@ func (x *ListAccessKeys) String() string {
 func (*ListAccessKeys) ProtoMessage() {}
 
 func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +854,7 @@ func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessKeys.ProtoReflect.Descriptor instead.
 func (*ListAccessKeys) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAccessKeys) GetMarker() []byte {
@@ -811,7 +880,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +892,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +905,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{12}
 }
 
 type NamedObject struct {
@@ -849,7 +918,7 @@ type NamedObject struct {
 
 func (x *NamedObject) Reset() {
 	*x = NamedObject{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +930,7 @@ func (x *NamedObject) String() string {
 func (*NamedObject) ProtoMessage() {}
 
 func (x *NamedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +943,7 @@ func (x *NamedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedObject.ProtoReflect.Descriptor instead.
 func (*NamedObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NamedObject) GetName() string {
@@ -919,7 +988,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1000,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1013,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueryResult) GetStatus() Status {
@@ -1070,7 +1139,7 @@ var File_internal_index_schema_queries_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\n" +
-	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\"\xbc\x05\n" +
+	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\"\xf9\x05\n" +
 	"\x05Query\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.smalti.index.CredentialR\n" +
@@ -1088,11 +1157,17 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\x0eget_access_key\x18\t \x01(\v2\x1a.smalti.index.GetAccessKeyH\x00R\fgetAccessKey\x12H\n" +
 	"\x10list_access_keys\x18\n" +
 	" \x01(\v2\x1c.smalti.index.ListAccessKeysH\x00R\x0elistAccessKeys\x125\n" +
-	"\tget_state\x18\v \x01(\v2\x16.smalti.index.GetStateH\x00R\bgetStateB\x06\n" +
+	"\tget_state\x18\v \x01(\v2\x16.smalti.index.GetStateH\x00R\bgetState\x12;\n" +
+	"\vget_objects\x18\f \x01(\v2\x18.smalti.index.GetObjectsH\x00R\n" +
+	"getObjectsB\x06\n" +
 	"\x04kind\"<\n" +
 	"\tGetObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x8c\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"?\n" +
+	"\n" +
+	"GetObjects\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x8c\x01\n" +
 	"\tNameRange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
@@ -1162,66 +1237,68 @@ func file_internal_index_schema_queries_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_queries_proto_rawDescData
 }
 
-var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_index_schema_queries_proto_goTypes = []any{
 	(*Query)(nil),          // 0: smalti.index.Query
 	(*GetObject)(nil),      // 1: smalti.index.GetObject
-	(*NameRange)(nil),      // 2: smalti.index.NameRange
-	(*ListObjects)(nil),    // 3: smalti.index.ListObjects
-	(*ListUploads)(nil),    // 4: smalti.index.ListUploads
-	(*ListParts)(nil),      // 5: smalti.index.ListParts
-	(*LocateParts)(nil),    // 6: smalti.index.LocateParts
-	(*GetBucket)(nil),      // 7: smalti.index.GetBucket
-	(*ListBuckets)(nil),    // 8: smalti.index.ListBuckets
-	(*GetAccessKey)(nil),   // 9: smalti.index.GetAccessKey
-	(*ListAccessKeys)(nil), // 10: smalti.index.ListAccessKeys
-	(*GetState)(nil),       // 11: smalti.index.GetState
-	(*NamedObject)(nil),    // 12: smalti.index.NamedObject
-	(*QueryResult)(nil),    // 13: smalti.index.QueryResult
-	(*Credential)(nil),     // 14: smalti.index.Credential
-	(*UploadRef)(nil),      // 15: smalti.index.UploadRef
-	(*Object)(nil),         // 16: smalti.index.Object
-	(Status)(0),            // 17: smalti.index.Status
-	(*Bucket)(nil),         // 18: smalti.index.Bucket
-	(*Upload)(nil),         // 19: smalti.index.Upload
-	(*Part)(nil),           // 20: smalti.index.Part
-	(*BucketConfig)(nil),   // 21: smalti.index.BucketConfig
-	(*AccessKey)(nil),      // 22: smalti.index.AccessKey
-	(*State)(nil),          // 23: smalti.index.State
+	(*GetObjects)(nil),     // 2: smalti.index.GetObjects
+	(*NameRange)(nil),      // 3: smalti.index.NameRange
+	(*ListObjects)(nil),    // 4: smalti.index.ListObjects
+	(*ListUploads)(nil),    // 5: smalti.index.ListUploads
+	(*ListParts)(nil),      // 6: smalti.index.ListParts
+	(*LocateParts)(nil),    // 7: smalti.index.LocateParts
+	(*GetBucket)(nil),      // 8: smalti.index.GetBucket
+	(*ListBuckets)(nil),    // 9: smalti.index.ListBuckets
+	(*GetAccessKey)(nil),   // 10: smalti.index.GetAccessKey
+	(*ListAccessKeys)(nil), // 11: smalti.index.ListAccessKeys
+	(*GetState)(nil),       // 12: smalti.index.GetState
+	(*NamedObject)(nil),    // 13: smalti.index.NamedObject
+	(*QueryResult)(nil),    // 14: smalti.index.QueryResult
+	(*Credential)(nil),     // 15: smalti.index.Credential
+	(*UploadRef)(nil),      // 16: smalti.index.UploadRef
+	(*Object)(nil),         // 17: smalti.index.Object
+	(Status)(0),            // 18: smalti.index.Status
+	(*Bucket)(nil),         // 19: smalti.index.Bucket
+	(*Upload)(nil),         // 20: smalti.index.Upload
+	(*Part)(nil),           // 21: smalti.index.Part
+	(*BucketConfig)(nil),   // 22: smalti.index.BucketConfig
+	(*AccessKey)(nil),      // 23: smalti.index.AccessKey
+	(*State)(nil),          // 24: smalti.index.State
 }
 var file_internal_index_schema_queries_proto_depIdxs = []int32{
-	14, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
+	15, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
 	1,  // 1: smalti.index.Query.get_object:type_name -> smalti.index.GetObject
-	3,  // 2: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
-	4,  // 3: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
-	5,  // 4: smalti.index.Query.list_parts:type_name -> smalti.index.ListParts
-	6,  // 5: smalti.index.Query.locate_parts:type_name -> smalti.index.LocateParts
-	7,  // 6: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
-	8,  // 7: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
-	9,  // 8: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
-	10, // 9: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
-	11, // 10: smalti.index.Query.get_state:type_name -> smalti.index.GetState
-	2,  // 11: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
-	2,  // 12: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
-	15, // 13: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
-	15, // 14: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
-	16, // 15: smalti.index.NamedObject.object:type_name -> smalti.index.Object
-	17, // 16: smalti.index.QueryResult.status:type_name -> smalti.index.Status
-	18, // 17: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
-	16, // 18: smalti.index.QueryResult.object:type_name -> smalti.index.Object
-	12, // 19: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
-	19, // 20: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
-	19, // 21: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
-	20, // 22: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
-	21, // 23: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
-	18, // 24: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
-	22, // 25: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
-	23, // 26: smalti.index.QueryResult.state:type_name -> smalti.index.State
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 2: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
+	5,  // 3: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
+	6,  // 4: smalti.index.Query.list_parts:type_name -> smalti.index.ListParts
+	7,  // 5: smalti.index.Query.locate_parts:type_name -> smalti.index.LocateParts
+	8,  // 6: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
+	9,  // 7: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
+	10, // 8: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
+	11, // 9: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
+	12, // 10: smalti.index.Query.get_state:type_name -> smalti.index.GetState
+	2,  // 11: smalti.index.Query.get_objects:type_name -> smalti.index.GetObjects
+	3,  // 12: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
+	3,  // 13: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
+	16, // 14: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
+	16, // 15: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
+	17, // 16: smalti.index.NamedObject.object:type_name -> smalti.index.Object
+	18, // 17: smalti.index.QueryResult.status:type_name -> smalti.index.Status
+	19, // 18: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
+	17, // 19: smalti.index.QueryResult.object:type_name -> smalti.index.Object
+	13, // 20: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
+	20, // 21: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
+	20, // 22: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
+	21, // 23: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
+	22, // 24: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
+	19, // 25: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
+	23, // 26: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
+	24, // 27: smalti.index.QueryResult.state:type_name -> smalti.index.State
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_queries_proto_init() }
@@ -1242,6 +1319,7 @@ func file_internal_index_schema_queries_proto_init() {
 		(*Query_GetAccessKey)(nil),
 		(*Query_ListAccessKeys)(nil),
 		(*Query_GetState)(nil),
+		(*Query_GetObjects)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1249,7 +1327,7 @@ func file_internal_index_schema_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_queries_proto_rawDesc), len(file_internal_index_schema_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
