@@ -129,6 +129,8 @@ type destination struct {
 	// firstKey and abandonTokens are as in protocol.AssignedRun.
 	firstKey      uint32
 	abandonTokens []string
+	// claim is set if a ClaimingUploader has prefetched the ids.
+	claim *pendingClaim
 }
 
 // getAbandonToken returns "" in a cluster without credentials.

@@ -30,7 +30,7 @@ type ClaimingUploader struct {
 // NewClaimingUploader is for the packages of this module.
 func (c *Client) NewClaimingUploader(owner IDOwner) *ClaimingUploader {
 	u := &ClaimingUploader{client: c, owner: owner}
-	u.prefetcher.onDrop = func(dropped target) { owner.ReleaseFiles(dropped.id) }
+	u.prefetcher.onDrop = u.releaseTarget
 	return u
 }
 
@@ -57,13 +57,33 @@ func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) 
 	return u.owner.ClaimFiles(ctx, ids...)
 }
 
-// prefetchIDs drops its errors: the ids then run out, and the uploads' own calls report the cause.
+// pendingClaim is the claim of the ids of one prefetch. err is valid once done is closed.
+type pendingClaim struct {
+	done chan struct{}
+	err  error
+}
+
+// prefetchIDs offers the ids before their claim has ended. Otherwise a slow index would exhaust them, and
+// each upload would add a claim of its own to that load. After an error, the uploads' own calls report the cause.
 func (u *ClaimingUploader) prefetchIDs(count int) {
 	targets, err := u.client.assignMany(min(count, maxIDsPerClaim))
-	if err != nil || u.claimTargets(u.client.ctx, targets...) != nil {
-		targets = nil
+	claim := &pendingClaim{done: make(chan struct{})}
+	defer close(claim.done)
+	for _, assigned := range targets {
+		assigned.claim = claim
 	}
-	u.prefetcher.add(targets)
+	if u.prefetcher.add(targets); err == nil {
+		claim.err = u.claimTargets(u.client.ctx, targets...)
+	}
+}
+
+// releaseTarget releases a prefetched id once its claim has ended, since an earlier release would have no effect.
+func (u *ClaimingUploader) releaseTarget(unused target) {
+	go func() {
+		if <-unused.claim.done; unused.claim.err == nil {
+			u.owner.ReleaseFiles(unused.id)
+		}
+	}()
 }
 
 // claimedIDs is the idSource of one upload.
@@ -91,6 +111,15 @@ func (s *claimedIDs) assignAhead(ctx context.Context) (target, error) {
 		go s.prefetchIDs(fetchCount)
 	}
 	if next.destination == nil {
+		return s.assign(ctx)
+	}
+	select {
+	case <-next.claim.done:
+	case <-ctx.Done():
+		s.releaseTarget(next)
+		return target{}, ctx.Err()
+	}
+	if next.claim.err != nil {
 		return s.assign(ctx)
 	}
 	s.taken = append(s.taken, next.id)

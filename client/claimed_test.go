@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+)
+
+type recordingOwner struct {
+	IDOwner
+	released chan fileid.ID
+}
+
+func (o recordingOwner) ReleaseFiles(ids ...fileid.ID) {
+	for _, id := range ids {
+		o.released <- id
+	}
+}
+
+func TestPrefetchedIDIsNeitherUsedNorReleasedBeforeItsClaimEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner, claim := recordingOwner{released: make(chan fileid.ID, 3)}, &pendingClaim{done: make(chan struct{})}
+		ids := &claimedIDs{ClaimingUploader: new(Client).NewClaimingUploader(owner)}
+		for volume := range uint32(3) {
+			ids.prefetcher.add([]target{{id: fileid.ID{Volume: volume}, destination: &destination{assignedAt: time.Now(), claim: claim}}})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := ids.assignAhead(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		ids.discardVolume(1)
+		synctest.Wait()
+		require.Empty(t, owner.released)
+
+		close(claim.done)
+		require.ElementsMatch(t, []fileid.ID{{Volume: 0}, {Volume: 1}}, []fileid.ID{<-owner.released, <-owner.released})
+		_, err = ids.assignAhead(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []fileid.ID{{Volume: 2}}, ids.taken)
+	})
+}
