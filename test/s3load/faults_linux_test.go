@@ -1,8 +1,11 @@
 package s3load
 
 import (
+	"cmp"
 	"flag"
+	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,11 +24,16 @@ const (
 
 var rate = flag.Int("rate", 40_000, "PUTs/s during faults")
 
-// runOpenLoop saves the objects from firstIndex on, and returns the latency of each from its scheduled time.
-func runOpenLoop(b *testing.B, connections *connectionStack, firstIndex uint64, count int) []time.Duration {
-	latencies := make([]time.Duration, count)
+// outcome is that of one PUT. The latency counts from its scheduled time, and is infinite after an error.
+type outcome struct {
+	latencyMs float64
+	err       error
+}
+
+// runOpenLoop saves the objects from firstIndex on.
+func runOpenLoop(connections *connectionStack, firstIndex, count int) []outcome {
+	outcomes := make([]outcome, count)
 	var requests sync.WaitGroup
-	var failureCount atomic.Int64
 	startTime := time.Now()
 	for index := range count {
 		scheduledTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(*rate))
@@ -33,15 +41,27 @@ func runOpenLoop(b *testing.B, connections *connectionStack, firstIndex uint64, 
 		c := connections.pop()
 		requests.Go(func() {
 			defer connections.push(c)
-			if err := c.putObject(smallSize, firstIndex+uint64(index)); err != nil && failureCount.Add(1) == 1 {
-				b.Error(err)
+			outcomes[index] = outcome{math.Inf(1), c.putObject(smallSize, uint64(firstIndex+index))}
+			if outcomes[index].err == nil {
+				outcomes[index].latencyMs = float64(time.Since(scheduledTime).Milliseconds())
 			}
-			latencies[index] = time.Since(scheduledTime)
 		})
 	}
 	requests.Wait()
-	b.ReportMetric(float64(failureCount.Load()), "failed")
-	return latencies
+	return outcomes
+}
+
+func reportOutcomes(b *testing.B, outcomes []outcome) {
+	slices.SortFunc(outcomes, func(left, right outcome) int { return cmp.Compare(left.latencyMs, right.latencyMs) })
+	count := len(outcomes)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(count-sort.Search(count, func(index int) bool { return outcomes[index].err != nil })), "failed")
+	for unit, index := range map[string]int{"p50-ms": count / 2, "p99-ms": count * 99 / 100, "max-ms": count - 1} {
+		b.ReportMetric(outcomes[index].latencyMs, unit)
+	}
+	if err := outcomes[count-1].err; err != nil {
+		b.Log(err)
+	}
 }
 
 // connectionStack reuses the most recent connection, as the pools of SDKs do.
@@ -66,7 +86,7 @@ func (s *connectionStack) push(c *connection) {
 	<-s.permits
 }
 
-// BenchmarkFaults sends small PUTs at -rate. Each fault starts after 1 s, and its node recovers under load. Every object is then read.
+// BenchmarkFaults sends small PUTs at -rate. Each fault starts after 1 s, and its node recovers under load. Every saved object is then read.
 func BenchmarkFaults(b *testing.B) {
 	network := cluster.NewNetwork(b)
 	c, s := startSmalti(b)
@@ -75,24 +95,23 @@ func BenchmarkFaults(b *testing.B) {
 	for index := range maxConnectionCount {
 		connections.idle = append(connections.idle, s.newConnection(index))
 	}
-	var savedCount uint64
+	var outcomes []outcome
 	measureFault := func(name string, inject func() (heal func())) {
 		b.Run(name, func(b *testing.B) {
-			count, result := int(duration.Seconds()*float64(*rate)), make(chan []time.Duration, 1)
-			go func() { result <- runOpenLoop(b, connections, savedCount, count) }()
+			count, result := int(duration.Seconds()*float64(*rate)), make(chan []outcome, 1)
+			go func() { result <- runOpenLoop(connections, len(outcomes), count) }()
 			time.Sleep(time.Second)
 			heal := inject()
 			time.Sleep(faultDuration)
 			heal()
-			latencies := slices.Sorted(slices.Values(<-result))
-			savedCount += uint64(count)
-			b.ReportMetric(0, "ns/op")
-			for unit, index := range map[string]int{"p50-ms": count / 2, "p99-ms": count * 99 / 100, "max-ms": count - 1} {
-				b.ReportMetric(float64(latencies[index].Milliseconds()), unit)
-			}
+			latest := <-result
+			outcomes = append(outcomes, latest...)
+			reportOutcomes(b, latest)
 		})
 	}
-	measureFault("none", func() func() { return func() {} })
+	for _, name := range []string{"cold-start", "none"} {
+		measureFault(name, func() func() { return func() {} })
+	}
 	for _, nodes := range [][]*cluster.Node{c.IndexNodes, c.MetadataNodes, c.VolumeServers} {
 		measureFault("pause-"+nodes[0].Role, func() func() {
 			cluster.Pause(nodes[0])
@@ -113,8 +132,10 @@ func BenchmarkFaults(b *testing.B) {
 		readers.Go(func() {
 			reader := s.newConnection(readerIndex)
 			defer reader.close()
-			for index := readCount.Add(1) - 1; index < savedCount && !b.Failed(); index = readCount.Add(1) - 1 {
-				assert.NoError(b, reader.checkObject(smallSize, index))
+			for index := readCount.Add(1) - 1; index < uint64(len(outcomes)) && !b.Failed(); index = readCount.Add(1) - 1 {
+				if outcomes[index].err == nil {
+					assert.NoError(b, reader.checkObject(smallSize, index))
+				}
 			}
 		})
 	}
