@@ -96,7 +96,7 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	fmt.Printf("Cluster %s is %s, as seen from %s\n", quoteText(overview.ClusterID), health, overview.Address)
 	causes := slices.Clone(overview.Problems)
-	for _, question := range append(overview.ListQuestions(), statuspage.Question{Subject: "Deletes", Verdict: overview.Deletes}) {
+	for _, question := range overview.ListQuestions() {
 		fmt.Printf("%-8s %s\n", question.Subject, quoteText(cmp.Or(question.Summary, "not reported by this node's release")))
 		causes = slices.DeleteFunc(causes, func(problem string) bool { return problem == question.String() })
 	}
@@ -116,6 +116,7 @@ func printOverview(overview *statuspage.Overview) error {
 	if storage.UncommittedBytes > 0 {
 		fmt.Printf("         %s is left from failed uploads; see \"smalti ls --uncommitted\"\n", humanize.IBytes(storage.UncommittedBytes))
 	}
+	fmt.Printf("Deletes  %s\n", quoteText(cmp.Or(overview.Deletes.Summary, "not reported by this node's release")))
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
 	printEncoding(storage.Encoding)
