@@ -52,6 +52,10 @@ func (s *simulation) listUnreportedStalls(target *machine, copiedCounts map[uint
 				previousCount, isKnown := copiedCounts[volume.Id]
 				copiedCounts[volume.Id] = max(previousCount, volume.LiveFileCount-min(replica.MissingFileCount, volume.LiveFileCount))
 				hasAdvanced = hasAdvanced || isKnown && copiedCounts[volume.Id] > previousCount
+			default: // The copy may have finished between two polls.
+				previousCount, isKnown := copiedCounts[volume.Id]
+				hasAdvanced = hasAdvanced || isKnown && replica.MissingFileCount == 0 && volume.LiveFileCount > previousCount
+				delete(copiedCounts, volume.Id)
 			}
 		}
 	}
