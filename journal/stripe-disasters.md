@@ -73,3 +73,5 @@ Treating the volume as read-only would switch it in the first run. It still take
 
 A volume of 11 GB from SeaweedFS 4.18, which has a row of 1 GiB blocks, passed every checksum in a dry run: in 11 s with all shards, and in 94 s without four data shards. The shards were in memory, the load average
 was about 100 on 32 cores, and each ran once. Its files of 100 MB are the worst case, since a file above 16 MiB is decoded three times: for the readahead, for the check that precedes a repair, and for the upload.
+Each decode also allocated its ten rows. With pooled rows, `BenchmarkDecodeShard` on one core went from 350 to 570 MB/s to 1,080 to 2,040 for reads of 32 KiB, and from 340 to 520 to 250 to 1,140 for 1 MiB,
+in three alternating runs at a load average of 85. The large volume was not run again.

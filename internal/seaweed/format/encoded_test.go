@@ -182,3 +182,22 @@ func FuzzEncodedVolume(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkDecodeShard(b *testing.B) {
+	shards := make([][]io.ReaderAt, defaultDataShardCount+defaultParityShardCount)
+	for index := 1; index < len(shards); index++ {
+		shards[index] = []io.ReaderAt{bytes.NewReader(make([]byte, smallBlockSize))}
+	}
+	set, err := newShardSet(shards, defaultDataShardCount, smallBlockSize)
+	require.NoError(b, err)
+	for _, size := range []int{32 << 10, smallBlockSize} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			buffer := make([]byte, size)
+			b.SetBytes(int64(size))
+			for b.Loop() {
+				_, err = set.ReadAt(buffer, 0)
+			}
+			require.NoError(b, err)
+		})
+	}
+}

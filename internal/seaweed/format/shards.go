@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/klauspost/reedsolomon"
+
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 )
 
 // SeaweedFS cuts the .dat file into rows of one block for each data shard. Rows of large blocks come first, while more
@@ -110,19 +112,17 @@ func (s *shardSet) decodeShard(targetIndex int, buffer []byte, offset int64) err
 		if index == targetIndex || len(s.shards[index]) == 0 {
 			continue
 		}
-		if row := make([]byte, len(buffer)); s.readShard(index, row, offset) == nil {
-			rows[index], readCount = row, readCount+1
+		row := bufferpool.Get(len(buffer))
+		defer row.Release()
+		if s.readShard(index, row.Bytes, offset) == nil {
+			rows[index], readCount = row.Bytes, readCount+1
 		}
 	}
 	if readCount < s.dataCount {
 		return fmt.Errorf("shard %d is unreadable at offset %d, and %d others of the %d that decode it are readable", targetIndex, offset, readCount, s.dataCount)
 	}
-	isRequired[targetIndex] = true
-	if err := s.decoder.ReconstructSome(rows, isRequired); err != nil {
-		return err
-	}
-	copy(buffer, rows[targetIndex])
-	return nil
+	rows[targetIndex], isRequired[targetIndex] = buffer[:0], true // The decoder uses the capacity of an empty row.
+	return s.decoder.ReconstructSome(rows, isRequired)
 }
 
 // repairNeedle returns the needle of e as the shards give it without some one of them, or nil if it is never intact.
