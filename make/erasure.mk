@@ -1,5 +1,5 @@
 .PHONY: test-erasure
-test-erasure: ## Encode 1 GiB on 18 real servers in racks and in zones, and lose shards (3 minutes, 5 GB in TMPDIR)
+test-erasure: ## Encode 1 GiB on 18 real servers in racks and in zones, and lose shards (6 minutes, 5 GB in TMPDIR)
 	go test -count=1 -timeout=30m -v ./test/erasure -args -full-size
 
 .PHONY: test-erasure-scale
