@@ -71,6 +71,10 @@ func (n *Node) CheckHistory(check HistoryCheck, done func(error)) {
 	if n.finishCheck(pending) {
 		return
 	}
+	if n.isFarBehind() {
+		done(errFarBehind)
+		return
+	}
 	if len(n.comparisons.pending) >= maxQueueLength {
 		done(ErrOverloaded)
 		return

@@ -82,8 +82,16 @@ func (n *Node) addWait(wait waitRequest) {
 
 // isWaitOver may be called only when all of the core's output has been applied.
 func (n *Node) isWaitOver(wait *waitRequest) bool {
-	isPending := func(slot uint64) bool { return !n.core.IsApplied(consensus.Slot(slot)) }
-	return wait.index <= n.appliedIndex || wait.slots != nil && !slices.ContainsFunc(wait.slots, isPending)
+	if wait.index <= n.appliedIndex {
+		return true
+	}
+	// The last slots are applied last, so a wait that is not over usually costs one check.
+	for _, slot := range slices.Backward(wait.slots) {
+		if !n.core.IsApplied(consensus.Slot(slot)) {
+			return false
+		}
+	}
+	return wait.slots != nil
 }
 
 // startReadRound reports whether it started a round for the queued requests.
