@@ -29,6 +29,8 @@ type Hedger struct {
 	OverloadDelay time.Duration
 	// BudgetLatency lowers the mean latency from which hedges have a budget, for calls whose hedges cannot avoid a slow disk.
 	BudgetLatency time.Duration
+	// BudgetBurst lowers the number of hedges that the budget allows at once, for calls that thousands of processes make to the same nodes.
+	BudgetBurst int32
 
 	// Racing updates may lose a sample, which is harmless.
 	mean, deviation atomic.Int64
@@ -60,8 +62,10 @@ func (h *Hedger) getSilenceDelay(delay time.Duration) time.Duration {
 	return max(delay-time.Duration(h.mean.Load()), minHedgeDelay, h.MinDelay)
 }
 
+func (h *Hedger) getMaxDebt() int32 { return cmp.Or(h.BudgetBurst*hedgeCost, maxHedgeDebt) }
+
 func (h *Hedger) addDebt(delta int32) {
-	if debt := h.debt.Load(); delta > 0 && debt < maxHedgeDebt || delta < 0 && debt > 0 {
+	if debt := h.debt.Load(); delta > 0 && debt < h.getMaxDebt() || delta < 0 && debt > 0 {
 		h.debt.Add(delta)
 	}
 }
@@ -78,7 +82,7 @@ func (h *Hedger) observe(latency time.Duration) {
 func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
 	delay := h.Delay()
 	// Only an overload makes most calls slow. A node with one slow disk also answers other calls, but hedges help.
-	if time.Duration(h.mean.Load()) >= cmp.Or(h.BudgetLatency, maxHedgeDelay) && h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
+	if time.Duration(h.mean.Load()) >= cmp.Or(h.BudgetLatency, maxHedgeDelay) && h.debt.Load() >= h.getMaxDebt() && !current.isSilentFor(min(waitedTime, delay)) {
 		return min(waitedTime, maxHedgeDelay)
 	}
 	if h.allowsHedge(current, untried, delay/2) {

@@ -158,3 +158,20 @@ func TestHedgesInAnOverloadAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
 		require.Zero(t, hedger.getPostponement(node, nil, maxHedgeDelay))
 	})
 }
+
+func TestBudgetBurstBoundsTheFirstHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hedger, node, hedgedCount := &Hedger{BudgetLatency: time.Millisecond, BudgetBurst: 2}, new(Client), 0
+		node.answeredAt.Store(int64(time.Since(processStart)))
+		hedger.mean.Store(int64(50 * time.Millisecond))
+		for range maxSpeculativeCount {
+			if hedger.getPostponement(node, nil, hedger.Delay()) == 0 {
+				hedger.addDebt(hedgeCost)
+				hedgedCount++
+			}
+		}
+		require.Equal(t, 2, hedgedCount)
+		time.Sleep(hedger.Delay())
+		require.Zero(t, hedger.getPostponement(node, nil, hedger.Delay()), "the node is silent")
+	})
+}

@@ -21,6 +21,9 @@ const (
 	// minAttemptTime is the least remaining time for which a request is sent again.
 	minAttemptTime = 100 * time.Millisecond
 	retryDelay     = 20 * time.Millisecond
+	// From a mean latency of hedgeBudgetLatency, the metadata nodes are busy, and the hedges of all servers would saturate them.
+	hedgeBudgetLatency = 20 * time.Millisecond
+	hedgeBudgetBurst   = 2
 )
 
 var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
@@ -44,7 +47,10 @@ type metadataCall[Request, Response any] struct {
 func newCall[Request, Response any](
 	group *rpc.Group, witness *history.Witness, procedure rpc.Procedure[Request, Response], minHedgeDelay time.Duration,
 ) *metadataCall[Request, Response] {
-	return &metadataCall[Request, Response]{procedure: procedure, group: group, witness: witness, hedger: rpc.Hedger{MinDelay: minHedgeDelay}}
+	return &metadataCall[Request, Response]{
+		procedure: procedure, group: group, witness: witness,
+		hedger: rpc.Hedger{MinDelay: minHedgeDelay, BudgetLatency: hedgeBudgetLatency, BudgetBurst: hedgeBudgetBurst},
+	}
 }
 
 // callOnce tries each node at most once.
