@@ -96,3 +96,22 @@ func TestFailedDialHidesNoOverloadAndRefreshesTheLocations(t *testing.T) {
 		})
 	}
 }
+
+func TestRefreshesOfCachedLocationsAreBounded(t *testing.T) {
+	var cache locationCache
+	cached, current := locationEntry{repeated: []*rpc.Client{new(rpc.Client)}}, []*rpc.Client{new(rpc.Client)}
+	lookupCount := 0
+	var locate func() ([]*rpc.Client, error)
+	locate = func() ([]*rpc.Client, error) { // Each lookup is in progress while the next refresh starts.
+		if lookupCount++; lookupCount == maxRefreshCount {
+			uncached, _ := cache.refresh(locationEntry{}, func() ([]*rpc.Client, error) { return current, nil })
+			require.Same(t, current[0], uncached[0], "a volume without a list is always looked up")
+		}
+		return cache.refresh(cached, locate)
+	}
+	repeated, err := cache.refresh(cached, locate)
+	require.NoError(t, err)
+	require.Same(t, cached.repeated[0], repeated[0])
+	require.Equal(t, maxRefreshCount, lookupCount)
+	require.Zero(t, cache.refreshCount.Load())
+}

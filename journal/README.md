@@ -32,6 +32,10 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [replica-sets](replica-sets.md) | Roles and quorums in one pure package, and the proof that they intersect |
 | [collections](collections.md) | Collections and their writable volumes |
 | [expiry](expiry.md) | Expiry |
+| [zones](zones.md) | Zones, and uploads in the outage of a rack or zone |
+| [copysets](copysets.md) | Volumes share a bounded number of server triples |
+| [planned-absence](planned-absence.md) | Maintenance, ok-to-stop and the rolling restart |
+| [stripe-metadata](stripe-metadata.md) | The metadata of encoded volumes |
 
 ## Refusing instead of guessing
 
@@ -71,6 +75,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [read-cold](read-cold.md) | Cold reads of large files in volume format 2 |
 | [replica-split](replica-split.md) | Splitting the volume server's replica package |
 | [barrier-pacing](barrier-pacing.md) | A cluster-wide limit on read barriers |
+| [outage-reads](outage-reads.md) | Reads without the metadata majority |
 
 ## Storage and disks
 
@@ -90,6 +95,9 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [external-journal](external-journal.md) | Fewer seeks for a photo: prewritten blocks or a journal on flash |
 | [repair-pipeline](repair-pipeline.md) | Repair over long and slow links |
 | [stripe-layout](stripe-layout.md) | The layout of an encoded volume |
+| [stripe-serving](stripe-serving.md) | Serving an encoded volume |
+| [stripe-disasters](stripe-disasters.md) | Encoded volumes after a disaster |
+| [backup](backup.md) | Backups |
 
 ## Interfaces
 
@@ -103,6 +111,8 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [tokens](tokens.md) | The token format, its scopes and limits, and the cost of TLS |
 | [command-line](command-line.md) | The commands and `smalti dev` |
 | [status](status.md) | The evidence on which the status reports health |
+| [tus](tus.md) | Resumable uploads |
+| [named-tokens-and-audit](named-tokens-and-audit.md) | Named tokens and the audit log |
 
 ## Overload and tail latency
 
@@ -131,6 +141,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [separate-machines](separate-machines.md) | 600 volume servers, on one machine and on many |
 | [performance-0.1.0](performance-0.1.0.md) | The comparison of release 0.1.0 with SeaweedFS |
 | [performance-0.2.0](performance-0.2.0.md) | The runs of release 0.2.0 beside 0.1.0 and SeaweedFS |
+| [two-thousand-servers](two-thousand-servers.md) | 2,000 servers in three zones |
 
 ## Checks and reviews
 
@@ -147,6 +158,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
 | [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
 | [environment-assumptions](environment-assumptions.md) | Assumptions about the environment |
+| [rare-seeds](rare-seeds.md) | Faults that one seed in hundreds finds |
 
 ## Bugs
 

@@ -26,3 +26,60 @@ So the question needs 162 volume hosts of four cores with 13 servers each, 64 ap
 
 A zone's return stopped most requests for 8 to 13 s. Which calls saturate the metadata nodes then, and do bounds on them end it? That needs over 2,000 real servers, but fewer reads:
 108 volume hosts with 20 servers each, and 32 application hosts.
+
+Each row is one run, on hosts whose speed and steal time differ from start to start, so only large differences mean anything.
+
+## The target
+
+2,106 servers, 615 writable volumes, 64 gateways with `smalti bench --protocol http`, a timeout of 2 s. No answer was wrong in any run.
+
+| Uploads/s and reads/s | Case | Result |
+|---|---|---|
+| Closed loop | All gateways start cold | The preload failed at 62 of 64 hosts: assigns waited up to 2 s for keys, beside 135,000 first connections |
+| 120,000 and 300,000 | No fault, 2 generator threads | 6.2% of the uploads failed, at 19 hosts |
+| 120,000 and 300,000 | No fault, 5 threads | 8.7% failed, at 8 hosts. At the other 56 the median p50 was 103 ms and p99.9 472 ms |
+| 60,000 and 150,000 | A metadata node pauses for 2 s | None failed; p99.9 451 ms in the worst second, against about 380 without a fault |
+| | A rack is cut off, and returns | None failed; 599 ms, longest 1.03 s |
+| | A zone is cut off | None failed; 795 ms |
+| | It returns | **222,000 failed in 10 s** |
+| | A zone loses power, and restarts | **690,000 failed in 15 s** |
+| 91,000 and 227,000 | A zone is cut off | **Half failed, and nearly all after its return** |
+
+**The target is missed.** Application hosts that failed without a fault had 20 to 75% of their time stolen where that was examined, so that part says little about Smalti. The collapse after a zone's return does.
+The metadata hosts' tunnels are single threads, at about 60% with five nodes and over 90% in each collapse; a read round takes 15 to 45 ms where the network needs 2.
+Real network cards would move that limit, but anything that multiplies calls when they get slow would still find it.
+
+## What multiplied the load
+
+2,160 servers, 60,000 uploads/s and 70,000 reads/s. One zone is cut off for 12 s; later another loses power for 12 s. Each has two metadata nodes.
+Failed uploads are of about 4.3 million, without the one or two application hosts that also failed outside the faults, except in the first two rows, whose hosts had more of those.
+
+| Build | Failed uploads | Collapse after the heal; after the restart |
+|---|---|---|
+| Before | 573,000, most at four starved hosts | 4 s; none. The larger cluster had 10 s; 15 s |
+| A node refuses while it fetches a backlog; bounded refreshes of locations; the server count in heartbeats; one commit call in flight for each server | 1,250,000 | 5 s; 18 s, which began 5 s before the restart |
+| Also no liveness scan in registrations; two commit calls in flight | 334,000 | 6 s; 6 s |
+| The same with four, as originally | 271,000 | 6 s; 5 s |
+| **Also a budget for hedges to the metadata nodes, history checks refused during a backlog, and waits that check their last slot first** | **1,140** (21,949 with the excluded host) | None; none. Worst p99.9 about 2 s |
+| The same at 40,000 uploads/s and 100,000 reads/s | 54,000 of 2.8 million (76,000) | None; 5 s |
+
+- **Registrations.** Each one asked for the liveness of every server, under a read lock whose write side the log's goroutine takes for each heartbeat. Each heartbeat also discarded a cache whose
+  computation sorts all servers under that lock. The log stalled for 250 to 880 ms at a time. On one machine, 2,000 simulated servers had not registered after 75 s; they now take 3.6 s.
+- **Hedges.** A hedger's budget began at a mean of 250 ms, and allowed 128 hedges at once. A volume server has about six calls in flight, so it never applied, and 2,160 servers together sent
+  about 1.4 calls for each one just when the nodes were slowest. The budget now begins at 20 ms, and allows two. The three changes of that row were not measured apart.
+- **A returning node** held each request for 700 ms while it fetched, for 4 to 10 s. The first fix missed most requests, which wait in the history check before they reach the log's queues.
+- **Lookups** rose from under 1,000 to 20,000 a second at each node in a collapse. A gateway looked a volume up after every failed read, and every 5 s while a replica was unresponsive. That is bounded now,
+  but the lookups remained: the generator itself sends one after each failure. No gain was measured.
+
+## Wrong guesses
+
+- Fewer commit calls in flight, so that batches grow with the cluster. One call for each server cut the calls by a third, added 25 to 40 ms to the median, and ended no collapse. It was removed.
+- A storm of TLS handshakes. They took a tenth to a sixth of a metadata node's CPU after the heal.
+- The jump of the applied index by millions of slots. That is the window of the registrations' withdrawals.
+
+## What remains
+
+- A gateway calls each of 2,000 servers about once a second, so every slow upload looks like a silent node, and is hedged outside the budget. A hedge cannot help an upload that waits for its commit.
+- The returning servers repair at once, and their `LookupFiles` calls wait for all reported slots.
+- A metadata node receives about five packets for each call. Acknowledgments explain two; the rest was not traced.
+- A node applies a backlog only about four times as fast as it grew.

@@ -102,6 +102,7 @@ func TestFailuresRankAsInfiniteLatency(t *testing.T) {
 	require.EqualValues(t, 1, result.P99)
 	require.True(t, math.IsInf(float64(result.P999), 1))
 	require.EqualValues(t, 5, result.LongestGap)
+	require.Equal(t, map[int64]int64{2: 995}, result.Timeline[0].Histogram, "the bucket of 1 ms ends at 1,003 µs")
 	require.ErrorContains(t, report.Check(), "5 operations failed")
 }
 
