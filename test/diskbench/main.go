@@ -24,10 +24,11 @@ type Common struct {
 func main() {
 	var arguments struct {
 		Common
-		Raw    rawCommand    `cmd:"" help:"Write and sync plain files."`
-		Append appendCommand `cmd:"" help:"Store files in the replicas of several disks."`
-		Site   siteCommand   `cmd:"" help:"Store photos on one disk beside cold reads, both at random times."`
-		Read   readCommand   `cmd:"" help:"Read random files with a cold page cache."`
+		Raw     rawCommand     `cmd:"" help:"Write and sync plain files."`
+		Append  appendCommand  `cmd:"" help:"Store files in the replicas of several disks."`
+		Site    siteCommand    `cmd:"" help:"Store photos on one disk beside cold reads, both at random times."`
+		Read    readCommand    `cmd:"" help:"Read random files with a cold page cache."`
+		Reclaim reclaimCommand `cmd:"" help:"Erase deleted files by hole punching and by compaction."`
 	}
 	command := kong.Parse(&arguments)
 	directory, err := os.MkdirTemp(arguments.Directory, "diskbench")

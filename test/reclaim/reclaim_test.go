@@ -46,7 +46,11 @@ func TestDeletedBytesLeaveAllReplicas(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 4, "--reclaim-deadline=3s")
 	s.uploadFiles(fileCount)
+	// Only sealed replicas get holes. The others are compacted.
+	volume, _, _ := strings.Cut(s.ids[0], ",")
+	s.RunCommand("admin", "seal", volume, "--immediate")
 	s.checkErasureWithAbsentServer()
+	require.True(t, slices.ContainsFunc(s.VolumeServers, func(server *cluster.Node) bool { return server.ReadMetric("smalti_volume_hole_punches_total") > 0 }))
 }
 
 func TestDeletedBytesLeaveAllShards(t *testing.T) {

@@ -58,3 +58,5 @@ func (s *simulation) findErasedFile(erasedTime time.Time) error {
 	}
 	return nil
 }
+
+var _ = register(&rarePaths, rarePath{name: "a replica gets holes", counter: "smalti_volume_hole_punches_total"})

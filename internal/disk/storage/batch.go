@@ -183,6 +183,9 @@ func (b *batch) publish(isDurable bool) {
 			r.hasLostFiles.Store(true) // not earlier: the repair that it starts must see the entry
 		}
 	}
+	if slices.ContainsFunc(b.requests, func(q *request) bool { return q.operation != operationBarrier }) {
+		r.writeCount++
+	}
 	if b.writesTombstones {
 		r.deferred.stopTimer()
 		r.deferred = deferredTombstones{}

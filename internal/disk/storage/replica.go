@@ -39,6 +39,7 @@ type ReplicaStore struct {
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
+	punched            atomic.Pointer[punchHistory]
 	freeKeys           atomic.Pointer[freeKeys]
 	retainedFiles      sync.Map // From key to *record; see retention.go.
 	journaledFiles     sync.Map // From key to record; see OpenJournaledFile.
@@ -66,6 +67,8 @@ type recordLog struct {
 	writers map[*Writer]struct{} // those that have written a chunk
 	// uploadingBytes is the space of those writers' chunks.
 	uploadingBytes int64
+	// writeCount grows with each chunk, and with each batch that has more than tombstones.
+	writeCount uint64
 }
 
 // keyEntries has what each key holds. ReplicaStore.mutex guards it.

@@ -162,6 +162,7 @@ func (r *ReplicaStore) allocateChunkPages(length int64) (*segment, location, err
 	}
 	start := makeLocation(last.number, last.chunksEnd)
 	last.chunksEnd += length
+	r.writeCount++
 	last.chunks.usedBytes += length
 	r.disk.options.Metrics.writtenBytes.Add(float64(length))
 	return last, start, nil

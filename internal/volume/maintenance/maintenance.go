@@ -217,6 +217,13 @@ func (s *Service) GetThrottles(disk *storage.Disk) (repairRate, scrubRate storag
 	return limits.repairRate.wait, limits.scrubRate.wait
 }
 
+// GetCompactionThrottle is like GetThrottles.
+func (s *Service) GetCompactionThrottle(disk *storage.Disk) storage.Throttle {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getLimitsLocked(disk).compactionRate.wait
+}
+
 // update changes scheduling state, and has it examined.
 func (s *Service) update(change func()) {
 	s.mutex.Lock()

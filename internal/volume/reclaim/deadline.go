@@ -98,14 +98,21 @@ func (s *Service) inspectDisk(ctx context.Context, d *replica.Disk, current *led
 		s.config.Logger.Debug("erase displaced copies", "disk", d.Directory(), "error", err) // Their inspection has the cause.
 	}
 	findings, closedStores := []finding{{name: "journal", content: inspectJournal(ctx, d)}}, map[string]*storage.ReplicaStore{}
+	permitsEarlyPunch := true // One for each inspection, which it prolongs by minutes.
 	for _, item := range s.listInspections(d) {
-		found := finding{name: item.name}
-		if open := s.findOpenReplica(item.store); open != nil {
+		found, open := finding{name: item.name}, s.findOpenReplica(item.store)
+		if open != nil {
 			found.finishedGrant = open.GetFinishedGrant()
 		} else if item.store != nil {
 			closedStores[item.name] = item.store
 		}
-		found.content = item.inspect(ctx)
+		if found.content = item.inspect(ctx); open != nil && found.content != nil && found.content.Obstacle == "" {
+			isEarly := permitsEarlyPunch && isEarlyPunchDue(found.content)
+			wasPunched, _ := item.store.GetPunchState()
+			if s.punchReplica(ctx, open, isEarly || current.isDue(found, startTime, deadline)) {
+				found.content, permitsEarlyPunch = nil, permitsEarlyPunch && wasPunched
+			}
+		}
 		findings = append(findings, found)
 	}
 	// This makes the removals durable. It also fails for a closed disk, which lists no replica.
@@ -151,6 +158,5 @@ func (s *Service) compactClosedStore(ctx context.Context, d *replica.Disk, store
 	if store.GetStats().GarbageBytes == 0 {
 		return nil
 	}
-	repairRate, _ := s.maintenance.GetThrottles(d.Disk)
-	return store.Compact(ctx, repairRate)
+	return store.Compact(ctx, s.maintenance.GetCompactionThrottle(d.Disk))
 }

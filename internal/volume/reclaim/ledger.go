@@ -58,11 +58,7 @@ func (l *ledger) recordInspection(startTime int64, findings []finding) {
 	l.FirstInspection = cmp.Or(l.FirstInspection, startTime)
 	items, isComplete := map[string]ledgerEntry{}, true
 	for _, found := range findings {
-		entry, isKnown := l.Items[found.name]
-		if !isKnown {
-			entry.ErasedBefore = l.LastListing
-		}
-		items[found.name] = entry.advance(startTime, found.content)
+		items[found.name] = l.getEntry(found.name).advance(startTime, found.content)
 		isComplete = isComplete && (found.content == nil || found.content.Volume != 0)
 	}
 	if isComplete || l.Items == nil {
@@ -73,6 +69,13 @@ func (l *ledger) recordInspection(startTime int64, findings []finding) {
 	if isComplete {
 		l.LastListing = startTime
 	}
+}
+
+func (l *ledger) getEntry(name string) ledgerEntry {
+	if entry, isKnown := l.Items[name]; isKnown {
+		return entry
+	}
+	return ledgerEntry{ErasedBefore: l.LastListing}
 }
 
 // forgetFutureTimes drops the times that a majority of wrong clocks has given, which would make later deletes look erased.
@@ -113,7 +116,7 @@ func (l *ledger) isDue(found finding, now int64, deadline time.Duration) bool {
 		return true
 	}
 	phase := int64(xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, uint64(found.content.Volume)<<32|uint64(found.content.Replica))) % uint64(period))
-	return (now+phase)/period > (cmp.Or(l.Items[found.name].ErasedBefore, l.FirstInspection)+phase)/period
+	return (now+phase)/period > (cmp.Or(l.getEntry(found.name).ErasedBefore, l.FirstInspection, now)+phase)/period
 }
 
 // newReport takes the findings of the last inspection, if any.

@@ -27,8 +27,8 @@ type Service struct {
 	repairs     *repair.Service
 	ctx         context.Context
 
-	stripeSearches stripeSearches
-	abandonedFiles prometheus.Counter
+	stripeSearches              stripeSearches
+	abandonedFiles, holePunches prometheus.Counter
 }
 
 // New returns a service, and registers its procedures and disk workers.
@@ -37,6 +37,7 @@ func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Ser
 	s := &Service{
 		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, maintenance: maintenance, repairs: repairs,
 		ctx:            manager.Context(),
+		holePunches:    config.NewCounter("hole_punches_total", "Passes that have erased the garbage of a replica in place."),
 		abandonedFiles: config.NewCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
 	}
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
