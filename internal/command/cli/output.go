@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
@@ -23,6 +24,14 @@ func quoteText(text string) string {
 		return quoted
 	}
 	return text
+}
+
+// quoteMessage is quoteText for a sentence that no program parses, so its quotation marks and backslashes need no escapes.
+func quoteMessage(message string) string {
+	if !utf8.ValidString(message) || strings.ContainsFunc(message, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(message)
+	}
+	return message
 }
 
 // table aligns rows in columns on standard output.

@@ -55,7 +55,7 @@ func (c *StatusCommand) Run(ctx context.Context) error {
 		err = printOverview(overview)
 	}
 	if err == nil && c.Check && len(overview.Problems) > 0 {
-		return errors.New(quoteText(overview.Problems[0]))
+		return errors.New(quoteMessage(overview.Problems[0]))
 	}
 	return err
 }
@@ -97,14 +97,14 @@ func printOverview(overview *statuspage.Overview) error {
 	fmt.Printf("Cluster %s is %s, as seen from %s\n", quoteText(overview.ClusterID), health, overview.Address)
 	causes := slices.Clone(overview.Problems)
 	for _, question := range overview.ListQuestions() {
-		fmt.Printf("%-8s %s\n", question.Subject, quoteText(cmp.Or(question.Summary, "not reported by this node's release")))
+		fmt.Printf("%-8s %s\n", question.Subject, quoteMessage(cmp.Or(question.Summary, "not reported by this node's release")))
 		causes = slices.DeleteFunc(causes, func(problem string) bool { return problem == question.String() })
 	}
 	for _, cause := range causes {
-		fmt.Println("  !", quoteText(cause))
+		fmt.Println("  !", quoteMessage(cause))
 	}
 	for _, warning := range overview.Warnings {
-		fmt.Printf("%-8s %s\n", "Warning", quoteText(warning))
+		fmt.Printf("%-8s %s\n", "Warning", quoteMessage(warning))
 	}
 	storage := overview.Storage.ClusterStatus
 	fmt.Println()
