@@ -93,6 +93,16 @@ func TestClonesOfAllReplicasDeleteOnlyOnceTheOriginalsAreFenced(t *testing.T) {
 			c.powerOff(originals[0])
 			c.startReady(originals[0].address, newDisk())
 		},
+		"an operator confirms just after the start of a move": func(c *cluster, originals []*server) {
+			c.powerOff(originals[0])
+			running := c.listServers()
+			target := c.startReady(c.newAddress(), newDisk())
+			time.Sleep(time.Second)
+			_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: 1, Source: running[len(running)-1].address, Target: target.address})
+			require.NoError(c.t, err)
+			_, err = protocol.ConfirmStopped.Call(c.t.Context(), c.admin, &protocol.ServerAddresses{Addresses: []string{originals[0].address}})
+			require.NoError(c.t, err)
+		},
 		"an operator confirms": func(c *cluster, originals []*server) {
 			c.powerOff(originals[0])
 			_, err := protocol.ConfirmStopped.Call(c.t.Context(), c.admin, &protocol.ServerAddresses{Addresses: []string{"other:1"}})

@@ -5,13 +5,17 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
+
+const maxSettlementAttempts, settlementRetryDelay = 20, 100 * time.Millisecond
 
 func (s *Server) registerPeerReadProcedures(server *rpc.Server) {
 	protocol.ListServerAddresses.Handle(server, s.serveListServerAddresses)
@@ -84,24 +88,31 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 	if err != nil {
 		return nil, err
 	}
-	awaited, command := s.state.ListFormerAddresses(func(*metadata.Volume) bool { return false }), new(metadata.SettleMembership)
-	for _, address := range request.Addresses {
-		if slices.Contains(awaited, address) {
-			// A delayed command must not settle a later change.
-			command.Servers = append(command.Servers, &metadata.ServerCursor{Address: address, Cursor: s.state.Index()})
+	response := new(protocol.ConfirmStoppedResponse)
+	// A command skips each volume whose last change, such as the start of a move, is less than a window old.
+	for attempt := 0; ; attempt++ {
+		awaited, command := s.state.ListFormerAddresses(func(*metadata.Volume) bool { return false }), new(metadata.SettleMembership)
+		for _, address := range request.Addresses {
+			if slices.Contains(awaited, address) {
+				// A delayed command must not settle a later change.
+				command.Servers = append(command.Servers, &metadata.ServerCursor{Address: address, Cursor: s.state.Index()})
+			}
 		}
+		switch {
+		case len(command.Servers) == 0 && len(awaited) > 0 && attempt == 0:
+			return nil, rpc.Errorf(rpc.InvalidArgument, "no volume waits for one of %q; volumes wait for %s", request.Addresses, strings.Join(awaited, " "))
+		case len(command.Servers) == 0:
+			return response, nil
+		case attempt == maxSettlementAttempts || attempt > 0 && !async.Sleep(ctx, settlementRetryDelay):
+			return nil, rpc.Errorf(rpc.Unavailable, "the replicas of some volumes that wait for %s are still changing; repeat the command", command.Servers[0].Address)
+		}
+		result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+		if err != nil {
+			return nil, err
+		}
+		volumeCount, _ := result.Value.(int)
+		response.VolumeCount += uint32(volumeCount)
 	}
-	if len(command.Servers) == 0 && len(awaited) > 0 {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "no volume waits for one of %q; volumes wait for %s", request.Addresses, strings.Join(awaited, " "))
-	} else if len(command.Servers) == 0 {
-		return new(protocol.ConfirmStoppedResponse), nil
-	}
-	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
-	if err != nil {
-		return nil, err
-	}
-	volumeCount, _ := result.Value.(int)
-	return &protocol.ConfirmStoppedResponse{VolumeCount: uint32(volumeCount)}, nil
 }
 
 func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
