@@ -34,9 +34,10 @@ var (
 
 const (
 	// A campaign outlasts -campaign-time, up to this many seeds, until it has reached every path. So a slow machine passes too.
-	maxCoverageSeedCount = 200
-	// seedTimeout is in real time. A seed takes about 10 s.
-	seedTimeout = 3 * time.Minute
+	// The rarest path is in one seed of 50.
+	maxCoverageSeedCount = 400
+	// seedTimeout is in real time, and only detects a hang. Most seeds take 15 s, and a few with stripes ten times that.
+	seedTimeout = 5 * time.Minute
 	// maxExcerptLength bounds what a campaign prints of a failed seed.
 	maxExcerptLength = 2000
 )
