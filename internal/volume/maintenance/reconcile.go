@@ -36,7 +36,7 @@ type reconciliation struct {
 	isRunning    bool
 	due          time.Time // zero if a sealed replica is complete
 	lastEnd      time.Time
-	lossDelay    time.Duration // from lastEnd to the run after a loss hint
+	lossDelay    time.Duration // from a loss hint to the next run
 	sawSeal      bool
 	corrupt      bitmap.Bitmap // found by the scrub or by reads
 	missingCount int
@@ -63,7 +63,7 @@ func (r *reconciliation) requestAfterLoss(now time.Time) {
 	if now.Sub(r.lastEnd) > maxRetryDelay {
 		r.lossDelay = 0
 	}
-	r.request(r.lastEnd.Add(r.lossDelay))
+	r.request(now.Add(r.lossDelay))
 	r.lossDelay = min(max(2*r.lossDelay, minRetryDelay), maxRetryDelay)
 }
 
