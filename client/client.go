@@ -113,6 +113,7 @@ type Client struct {
 	*assigner
 	class     assignClass
 	readToken string
+	isScan    bool
 }
 
 // core is what a client and its views share.

@@ -55,6 +55,14 @@ func (c *Client) WithReadToken(token string) *Client {
 	return &view
 }
 
+// WithScanReads returns a view for a program that reads every file once. Its reads do not make
+// a volume popular, which would postpone or undo that volume's erasure coding.
+func (c *Client) WithScanReads() *Client {
+	view := *c
+	view.isScan = true
+	return &view
+}
+
 func (c *Client) withClass(class assignClass) *Client {
 	if class == c.class && c.assigner != nil {
 		return c
@@ -71,7 +79,7 @@ func (c *Client) withClass(class assignClass) *Client {
 		shared.assigns.initialize(shared)
 		cache.byClass[class] = shared.assigner
 	}
-	return &Client{core: c.core, assigner: cache.byClass[class], class: class, readToken: c.readToken}
+	return &Client{core: c.core, assigner: cache.byClass[class], class: class, readToken: c.readToken, isScan: c.isScan}
 }
 
 // callAssign adds the class of the view to request.
@@ -108,6 +116,9 @@ func (c *Client) appendReadTarget(request []byte, id fileid.ID) []byte {
 		request = append(append(request, "?jwt="...), url.QueryEscape(c.readToken)...)
 	}
 	request = append(request, " HTTP/1.1"...)
+	if c.isScan {
+		request = append(request, "\r\n"+protocol.ScanHeader+": true"...)
+	}
 	if collection.IsReserved(c.class.collection) {
 		request = append(append(request, "\r\n"+protocol.ReservedCollectionHeader+": "...), c.class.collection...)
 		request = append(append(request, "\r\nAuthorization: Bearer "...), url.QueryEscape(*c.token.Load())...)

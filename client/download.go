@@ -112,7 +112,7 @@ func (c *Client) tryStreaming(stream *rangeReader, routingID fileid.ID) (*File, 
 // getInline asks for the range in a frame, and leaves a longer one to stream.
 func (c *Client) getInline(stream *rangeReader, routingID fileid.ID) (*File, error) {
 	request := &protocol.GetRequest{
-		Id: c.encodeID(stream.id), ReadToken: c.readToken, Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
+		Id: c.encodeID(stream.id), ReadToken: c.readToken, IsScan: c.isScan, Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
 	err := c.callReplicas(stream.ctx, callRead, routingID, func(replicas []*rpc.Client) error {

@@ -62,6 +62,7 @@ type backup struct {
 
 // Run returns the manifest of the new generation, once that is complete.
 func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
+	config.Cluster = config.Cluster.WithScanReads()
 	b := &backup{Config: config}
 	var err error
 	if b.start, err = b.describeCluster(ctx, nil); err != nil {

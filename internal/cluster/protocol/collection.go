@@ -15,6 +15,8 @@ const (
 const (
 	// ReservedCollectionHeader is FileID.ReservedCollection in an HTTP read.
 	ReservedCollectionHeader = "Smalti-Reserved-Collection"
+	// ScanHeader, with the value "true", is GetRequest.IsScan in an HTTP read.
+	ScanHeader = "Smalti-Scan"
 	// CollectionCacheHeader is in the reply to a read whose Cache-Control follows from its collection, not from a node's setting.
 	CollectionCacheHeader = "Smalti-Collection-Cache"
 )

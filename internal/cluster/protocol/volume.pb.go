@@ -315,7 +315,9 @@ type GetRequest struct {
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// For a file of a private collection.
-	ReadToken     string `protobuf:"bytes,50,opt,name=read_token,json=readToken,proto3" json:"read_token,omitempty"`
+	ReadToken string `protobuf:"bytes,50,opt,name=read_token,json=readToken,proto3" json:"read_token,omitempty"`
+	// The caller reads every file once, so the read does not count in ReplicaStatus.reads_per_hour.
+	IsScan        bool `protobuf:"varint,51,opt,name=is_scan,json=isScan,proto3" json:"is_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *GetRequest) GetReadToken() string {
 		return x.ReadToken
 	}
 	return ""
+}
+
+func (x *GetRequest) GetIsScan() bool {
+	if x != nil {
+		return x.IsScan
+	}
+	return false
 }
 
 // GetResponse has no content if the clamped range exceeds MaxInlineSize; the
@@ -508,14 +517,15 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x18\n" +
 	"\acontent\x18\x05 \x01(\fR\acontent\x12(\n" +
-	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"\x84\x01\n" +
+	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"\x9d\x01\n" +
 	"\n" +
 	"GetRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x1d\n" +
 	"\n" +
-	"read_token\x182 \x01(\tR\treadToken\"V\n" +
+	"read_token\x182 \x01(\tR\treadToken\x12\x17\n" +
+	"\ais_scan\x183 \x01(\bR\x06isScan\"V\n" +
 	"\vGetResponse\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.smalti.protocol.FileInfoR\x04info\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"$\n" +

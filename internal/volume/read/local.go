@@ -17,7 +17,11 @@ func (f *File) isLocal() bool { return f.local != nil || f.cached != nil }
 // opens the saved file at another replica, and returns false.
 func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 	r, key := f.replica, f.key
-	r.RecordRead()
+	if r.IsScan {
+		r.service.metrics.scanReads.Inc()
+	} else {
+		r.RecordRead()
+	}
 	if isEncoded, err := f.openEncoded(ctx); isEncoded {
 		return true, err
 	}

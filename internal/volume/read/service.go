@@ -39,7 +39,7 @@ type Service struct {
 	sourceLatencies sourceLatencies
 }
 
-type metrics struct{ remoteReads, hedgedReads, peerReads, peerCalls prometheus.Counter }
+type metrics struct{ remoteReads, hedgedReads, peerReads, peerCalls, scanReads prometheus.Counter }
 
 // New returns a service, and registers its procedures.
 func New(manager *replica.Manager, cache *readcache.Cache) *Service {
@@ -53,6 +53,7 @@ func New(manager *replica.Manager, cache *readcache.Cache) *Service {
 			remoteReads: config.NewCounter("remote_reads_total", "Reads that were served from another replica's copy."),
 			hedgedReads: config.NewCounter("hedged_reads_total", "Reads that were also sent to another replica, because the local disk was slow."),
 			peerReads:   config.NewCounter("peer_reads_total", "Reads that the replicas decided without the metadata nodes."),
+			scanReads:   config.NewCounter("scan_reads_total", "Disk reads of backups and other scans, which make no volume popular."),
 			peerCalls:   config.NewCounter("peer_check_calls_total", "Calls that ask another server about a batch of such reads."),
 		},
 	}
@@ -73,7 +74,9 @@ func (s *Service) Wait() {
 type Reader struct {
 	*replica.Replica
 	service *Service
+	// IsScan keeps the reads out of the volume's read rate.
+	IsScan bool
 }
 
 // NewReader does not allocate.
-func (s *Service) NewReader(local *replica.Replica) Reader { return Reader{local, s} }
+func (s *Service) NewReader(local *replica.Replica) Reader { return Reader{Replica: local, service: s} }

@@ -29,10 +29,14 @@ type readAccess struct {
 	reservedCollection string
 	// needsNoToken is set for the conditions of an authorized delete, which return no content.
 	needsNoToken bool
+	isScan       bool
 }
 
 func (s *Server) getHTTPAccess(r *http.Request) (readAccess, error) {
-	access := readAccess{httpapi.GetReadToken(r), r.Header.Get(protocol.ReservedCollectionHeader), r.Method == http.MethodDelete}
+	access := readAccess{
+		token: httpapi.GetReadToken(r), reservedCollection: r.Header.Get(protocol.ReservedCollectionHeader),
+		needsNoToken: r.Method == http.MethodDelete, isScan: r.Header.Get(protocol.ScanHeader) == "true",
+	}
 	if isNode := r.TLS != nil && len(r.TLS.VerifiedChains) > 0; access.reservedCollection == "" || isNode {
 		return access, nil
 	}
@@ -40,7 +44,7 @@ func (s *Server) getHTTPAccess(r *http.Request) (readAccess, error) {
 }
 
 func getFrameAccess(ctx context.Context, request *protocol.GetRequest) (readAccess, error) {
-	access := readAccess{token: request.ReadToken, reservedCollection: request.Id.GetReservedCollection()}
+	access := readAccess{token: request.ReadToken, reservedCollection: request.Id.GetReservedCollection(), isScan: request.IsScan}
 	if access.reservedCollection == "" {
 		return access, nil
 	}
@@ -88,14 +92,20 @@ func (s *Server) openFile(ctx context.Context, id fileid.ID, access readAccess) 
 	if err != nil {
 		return nil, "", err
 	}
-	return s.openUnexpired(ctx, local, id.Key(), barrier, validUntil)
+	return s.openUnexpired(ctx, s.newReader(local, access), id.Key(), barrier, validUntil)
+}
+
+func (s *Server) newReader(local *replica.Replica, access readAccess) read.Reader {
+	reader := s.reads.NewReader(local)
+	reader.IsScan = access.isScan
+	return reader
 }
 
 // openUnexpired opens a file for a caller whose permission ends at validUntil.
 func (s *Server) openUnexpired(
-	ctx context.Context, local *replica.Replica, key uint32, barrier *metaclient.Barrier, validUntil time.Time,
+	ctx context.Context, reader read.Reader, key uint32, barrier *metaclient.Barrier, validUntil time.Time,
 ) (_ *read.File, cacheControl string, err error) {
-	volume := local.Volume()
+	volume := reader.Volume()
 	expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(key)
 	var now timebounds.Bounds
 	if expires || !validUntil.IsZero() {
@@ -112,7 +122,7 @@ func (s *Server) openUnexpired(
 			}
 		}
 	}
-	file, err := s.reads.NewReader(local).OpenAfter(ctx, key, barrier)
+	file, err := reader.OpenAfter(ctx, key, barrier)
 	return file, s.formatCacheControl(volume.Class, validUntil, now.Latest), err
 }
 

@@ -42,5 +42,7 @@ func (f uncachedFile) GetInfo() blobapi.FileInfo {
 
 // openDownload is serve.Parts.OpenDownload.
 func (s *Server) openDownload(ctx context.Context, local *replica.Replica, key uint32, barrier *metaclient.Barrier) (blobapi.File, error) {
-	return s.reserveDownload(func() (*read.File, string, error) { return s.openUnexpired(ctx, local, key, barrier, time.Time{}) })
+	return s.reserveDownload(func() (*read.File, string, error) {
+		return s.openUnexpired(ctx, s.reads.NewReader(local), key, barrier, time.Time{})
+	})
 }
