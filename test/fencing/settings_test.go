@@ -1,7 +1,6 @@
 package fencing
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -23,19 +22,11 @@ func TestSettingIsAcknowledgedOnlyByTwoServersWithDisks(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.ErrorContains(c.t, configure(), "repeat the command")
 
-		damaged := copyDisks(disks...)
-		damaged[0].SetHook(func(operation vfs.Operation, name string) error {
-			if operation == vfs.OperationSync && strings.Contains(name, "lineage") {
-				return syscall.EIO
-			}
-			return nil
-		})
-		diskless := c.start(servers[1].address, damaged...)
+		diskless := c.startReady(servers[1].address, disks...)
+		require.NoError(c.t, configure())
+		disks[0].SetHook(func(vfs.Operation, string) error { return syscall.EIO })
+		c.waitUntil("the disk is out of service", func() bool { return diskless.checkReady() != nil })
 		time.Sleep(5 * time.Second)
 		require.ErrorContains(c.t, configure(), "no disk in service")
-
-		c.powerOff(diskless)
-		c.startReady(servers[1].address, disks...)
-		require.NoError(c.t, configure())
 	})
 }
