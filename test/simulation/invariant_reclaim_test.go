@@ -10,9 +10,9 @@ import (
 
 const shortReclaimDeadline = 30 * time.Second
 
-// getReclaimDeadline returns 0, the default, in two seeds of three.
+// getReclaimDeadline returns 0, the default, in five seeds of six, since the inspections make a seed slower.
 func (s *simulation) getReclaimDeadline() time.Duration {
-	if rand.New(rand.NewPCG(s.seed, 40)).IntN(3) != 0 {
+	if rand.New(rand.NewPCG(s.seed, 40)).IntN(6) != 0 {
 		return 0
 	}
 	return shortReclaimDeadline
