@@ -11,6 +11,9 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 | A lookup at a node that resumed from a pause named the previous server of a moved disk | Lookups waited for changes of the replica set, but not for registrations | They wait for the conflict keys of the volume's disks, which reads already used |
 | A deleted file was served after two rebuilds | The first lacked every disk with an import's reservation, and its new volumes took reserved ids. After the second, a server without a replica recorded their deletes as those of imported files | The rebuild removes the ids of volumes from the reserved ones. Shrinking the one range was simpler, but would have cut off most SeaweedFS ids; refusing the rebuild would have given up saved files |
 | A volume server crashed at its start | A request started a barrier while the disks were being initialized, before `Run` had given the session its inventory | The constructor sets it |
+| The index's garbage queue never drained | Claimed ids belonged to a volume that was lost with the metadata, so their deletes got 404 for good | A 404 counts as deleted |
+| `admin confirm-stopped` succeeded, and some deletes kept their 503 | Its command skips a volume whose replicas changed within the last window | The node repeats the command until no volume waits for those addresses |
+| A seed took minutes of real time | While an index was unreadable, each comparison rebuilt it, and the rebuild requested the next comparison | The requests back off |
 | The index's audit found orphans two rounds after its restore | The check was wrong. A rebuild saves uncommitted copies, including those whose claims the restore had lost | Orphans are allowed in a disaster after a restore, and nowhere else |
 
 ## Wrong guesses
@@ -18,6 +21,7 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 - The wrong totals looked like an effect of `overwriteIndexEntry`, but a test of that path passed without the fix. Only an interrupted checkpoint reproduced them.
 - The report of the empty voter alone changed nothing: the scheduler removed a shadowed source at the seal, since it waited only for available replicas.
 - The first record of the initial voters had each disk note its own replica. Within 500 seeds, a voter that had been down since the volume's creation had no record, and counted as absent although its disk was there.
+- That backoff first counted from the end of the last comparison. Before the first one that is the zero time, which means no comparison, so a replica stayed unverified. Seed 108 found it.
 
 ## Not fixed in the system
 

@@ -66,6 +66,9 @@ func (c Content) DeleteFile(ctx context.Context, id fileid.ID) (err error) {
 			break
 		}
 	}
+	if errors.Is(err, client.ErrNotFound) { // Its volume is unknown, and a declaration of loss has made that final.
+		return nil
+	}
 	return err
 }
 
