@@ -125,6 +125,18 @@ func TestTooFewShardsCauseNo404AndNoErasure(t *testing.T) {
 	})
 }
 
+func TestRefusalNamesTheStripeIfItsServersAreSilent(t *testing.T) {
+	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
+		reader := v.listReplicaServers()[0]
+		for _, s := range v.listServers() {
+			if s != reader {
+				v.network.cut(reader.endpoint, s.endpoint)
+			}
+		}
+		require.Contains(v.t, v.expect(http.StatusServiceUnavailable, http.MethodGet, reader, v.getLargestFile(), ""), "read stripe")
+	})
+}
+
 func TestIndexReplicaFetchesADamagedManifest(t *testing.T) {
 	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
 		state := v.getState()

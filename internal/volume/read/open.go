@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
@@ -113,8 +114,11 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 	}
 	lookupCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	hadExpired := lookupCtx.Err() != nil
 	record, err := r.LookupSaved(lookupCtx, f.key)
-	if err != nil {
+	if err != nil && hadExpired && rpc.CodeOf(localErr) == rpc.Unavailable && rpc.CodeOf(err) == rpc.Unavailable {
+		return localErr // The read of the shards took until the deadline, so the metadata nodes are not the cause.
+	} else if err != nil {
 		return err
 	}
 	if errors.Is(localErr, storage.ErrNotFound) {
