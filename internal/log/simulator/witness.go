@@ -88,6 +88,10 @@ func (s *simulation) loseHistory(restored []*host) {
 	s.requireWithin(livenessTimeout, "every recovery of a disk is durable", func() bool {
 		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDiskDamaged })
 	})
+	// The first batch names the history. Copies from before it equal a new bootstrap, which refuses the witness but has no reason to halt.
+	if restored[0].process.node.History().GetPosition().GetIncarnation() == 0 {
+		s.repair(s.hosts)
+	}
 	var copies []*vfs.Memory
 	for _, h := range restored {
 		copies = append(copies, h.disk.Clone())
