@@ -36,6 +36,14 @@ func (v *sealedVolume) requireNoFileServed() {
 	require.Subset(v.t, append(refusals, http.StatusNotFound), v.listStatuses(v.ids[3], v.listServers()...))
 }
 
+// requireStatusOrRedirect asks a metadata node and every server, of which some have no replica or have cached the locations.
+func (v *sealedVolume) requireStatusOrRedirect(expectedStatus int, id string) {
+	v.t.Helper()
+	statuses := v.listStatuses(id, v.listServers()...)
+	require.Contains(v.t, statuses, expectedStatus, id)
+	require.Subset(v.t, []int{expectedStatus, http.StatusTemporaryRedirect}, statuses, id)
+}
+
 // repeatDelete is the application's step before a waiver. It takes effect once a learner exists, although it gets 503.
 func (v *sealedVolume) repeatDelete(id string) {
 	v.t.Helper()
@@ -147,6 +155,7 @@ func TestStripeWithTooFewShardsNeedsAWaiver(t *testing.T) {
 func TestEncodedVolumeWithoutAnyDiskIsDroppedByItsWaiver(t *testing.T) {
 	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
 		servers, _ := v.powerOffAll()
+		time.Sleep(10 * time.Second) // While a stopped server counts as reachable, its shard permits a learner, which the next test has.
 		for _, s := range servers {
 			v.startReady(s.address, newDisk())
 		}
@@ -154,5 +163,34 @@ func TestEncodedVolumeWithoutAnyDiskIsDroppedByItsWaiver(t *testing.T) {
 		v.requireRefusedEverywhere(v.ids[0])
 		v.acceptLoss(v.ids[0])
 		v.expectEverywhere(http.StatusNotFound, v.ids[0], "was dropped")
+	})
+}
+
+func TestLearnersWithoutAShardDoNotPreventTheDrop(t *testing.T) {
+	simulateLargeStripe(t, func(v *sealedVolume) {
+		for _, s := range v.listReplicaServers() {
+			v.powerOff(s)
+		}
+		for range 12 { // The learners go to these empty disks, most of which get no shard.
+			v.startReady(v.newAddress(), newDisk())
+		}
+		v.restartMetadata() // The moves wait for a waiver.
+		v.declareLoss()
+		v.waitUntil("the volume has three learners", func() bool { return len(v.getState().Replicas) == 6 })
+		time.Sleep(repairTime) // The shards of those servers move.
+		volume := v.getState()
+		for _, s := range v.listServers() {
+			if slices.ContainsFunc(volume.Stripe.Members, func(member *protocol.ShardMember) bool { return member.Address == s.address }) {
+				v.powerOff(s)
+			}
+		}
+		v.declareLoss()
+		v.waitUntil("the new members have reported that they lack the shards", func() bool {
+			return slices.Contains(v.metadata[0].ListWaitingVolumes()["lost"], volume.Id)
+		})
+		time.Sleep(repairTime)
+		require.NoError(v.t, v.tryAcceptLoss(v.ids[0]))
+		time.Sleep(time.Second)
+		v.requireStatusOrRedirect(http.StatusNotFound, v.ids[0])
 	})
 }

@@ -107,7 +107,8 @@ func TestRebuildDuringAConversionKeepsItsDeletes(t *testing.T) {
 				v.deleteFile(v.ids[4])
 				plan := v.recoverAfterPowerLoss()
 				require.EqualValues(v.t, len(v.contents), plan.LiveFileCount)
-				v.requireFiles(v.listReplicaServers()[0])
+				v.requireStatusOrRedirect(http.StatusNotFound, v.ids[4]) // Any replica may be moving.
+				v.requireStatusOrRedirect(http.StatusOK, v.ids[0])
 				v.waitUntilConverted()
 				v.requireFiles()
 			})

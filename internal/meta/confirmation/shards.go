@@ -24,3 +24,13 @@ func (s *Service) lacksShards(volume *metadata.Volume, shardCount int) bool {
 		return !replica.IsIndex && replica.IsVoter() && s.config.State.Server(replica.Server).HasDisk(replica.Disk)
 	})
 }
+
+// isIndexLearner reports whether replica has only what the log and the shards have given it. Repair may add one just before the last shard is lost.
+func isIndexLearner(replica metadata.ReplicaPlacement) bool {
+	return replica.IsIndex && replica.IsLearner()
+}
+
+// mayHaveContent reports whether replica prevents the drop of a volume without shards.
+func (s *Service) mayHaveContent(replica metadata.ReplicaPlacement) bool {
+	return !s.config.State.IsDiskLost(replica.Server, replica.Disk) && !isIndexLearner(replica)
+}

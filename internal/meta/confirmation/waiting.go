@@ -25,7 +25,7 @@ func (s *Service) ListWaitingVolumes() map[string][]uint32 {
 // predictState returns the state that volume has once its available replicas have confirmed it. shardCount of its shards are on listed disks.
 func (s *Service) predictState(volume *metadata.Volume, shardCount int) readstate.State {
 	hasDisk := func(replica metadata.ReplicaPlacement) bool {
-		return s.config.State.Server(replica.Server).HasDisk(replica.Disk)
+		return s.config.State.Server(replica.Server).HasDisk(replica.Disk) && !isIndexLearner(replica)
 	}
 	return readstate.Volume{
 		LacksAllDisks:    !slices.ContainsFunc(volume.Replicas, hasDisk) && shardCount == 0,

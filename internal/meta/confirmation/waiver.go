@@ -85,7 +85,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		Volume: id, State: readState.String(), LiveFileCount: status.LiveCount, LostReplicas: s.listAddresses(status.Volume, isLost),
 		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil,
 	}
-	waiver.RetiresStripe = survivingShardCount > 0 && s.lacksShards(status.Volume, survivingShardCount)
+	waiver.RetiresStripe = s.lacksShards(status.Volume, survivingShardCount)
 	change := &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, Volume: id, Epoch: status.Epoch}
 	for index, replica := range status.Replicas {
 		if isLost(index) && !replica.IsWaived {
@@ -97,11 +97,11 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
 	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0
 	switch readState.AcceptLoss(readstate.Loss{
-		IsDeclared: state.HasDeclaredLoss(), CoversAllReplicas: len(waiver.LostReplicas) == len(status.Replicas) && survivingShardCount == 0,
+		IsDeclared: state.HasDeclaredLoss(), CoversAllReplicas: survivingShardCount == 0 && !slices.ContainsFunc(status.Replicas, s.mayHaveContent),
 		HasUnwaivedReplica: len(change.WaivedReplicas) > 0 || hasUnclearedVoters, HasAwaitedReplica: len(awaited) > 0,
 	}) {
 	case readstate.Drop:
-		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL
+		waiver.Action, waiver.RetiresStripe, change.Action = protocol.VolumeWaiver_DROP, false, metadata.VolumeChange_SEAL
 		if status.State == metadata.Sealed {
 			change.Action = metadata.VolumeChange_DROP
 		}
