@@ -58,7 +58,6 @@ type Store struct {
 	setFailure context.CancelCauseFunc
 	// uncheckedBytes were committed since the last check of waitForCompactions.
 	uncheckedBytes uint64
-	recentRows     recentRows
 
 	mutex    sync.Mutex
 	isClosed bool

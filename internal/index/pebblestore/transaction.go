@@ -38,7 +38,7 @@ type transaction struct {
 }
 
 // Update reads prefetchKeys in parallel, calls update, and commits its writes atomically unless it
-// fails. update may also read other keys. Update overwrites prefetchKeys.
+// fails. update may also read other keys. Update reorders prefetchKeys.
 func (s *Store) Update(ctx context.Context, prefetchKeys [][]byte, update func(names.Store) error) error {
 	if err := s.waitForCompactions(ctx); err != nil {
 		return err
@@ -67,12 +67,7 @@ func (s *Store) Update(ctx context.Context, prefetchKeys [][]byte, update func(n
 		}
 	}
 	s.uncheckedBytes += uint64(batch.Len())
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		s.recentRows = recentRows{}
-		return err
-	}
-	s.recentRows.recordRows(t.rows)
-	return nil
+	return batch.Commit(pebble.NoSync)
 }
 
 // waitForCompactions bounds the memory of memtables and the read amplification.
@@ -91,14 +86,6 @@ func (s *Store) waitForCompactions(ctx context.Context) error {
 func (t *transaction) prefetchRows(store *Store, keys [][]byte) error {
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	t.rows = make(map[string]row, len(keys))
-	keys = slices.DeleteFunc(keys, func(key []byte) bool {
-		value, isCached := store.recentRows.findRow(key)
-		if isCached {
-			t.rows[string(key)] = row{value: value, isFound: true}
-		}
-		return isCached
-	})
 	rows := make([]row, len(keys))
 	chunkCount := min(max(len(keys)/minPrefetchKeys, 1), maxPrefetchers)
 	readChunk := func(getter names.Getter, chunk int) (err error) {
@@ -117,6 +104,7 @@ func (t *transaction) prefetchRows(store *Store, keys [][]byte) error {
 	if err := cmp.Or(readChunk(t.base, 0), group.Wait()); err != nil {
 		return err
 	}
+	t.rows = make(map[string]row, len(keys))
 	for index, key := range keys {
 		t.rows[string(key)] = rows[index]
 	}
