@@ -63,7 +63,7 @@ var sharedContent = func() []byte {
 type connection struct {
 	address string
 	signer  s3client.Client
-	socket  net.Conn // nil before the first request, and after an error
+	socket  net.Conn // nil before the first request, and after a transport error
 	stream  *bufio.ReadWriter
 	content []byte
 	body    bytes.Buffer
@@ -83,9 +83,12 @@ func (c *connection) close() {
 
 // sendRequest requires the status 200, and leaves the response's content in c.body.
 func (c *connection) sendRequest(method, target string, content []byte) (err error) {
+	isReusable := false
 	defer func() {
-		if err != nil {
+		if !isReusable {
 			c.close()
+		}
+		if err != nil {
 			err = fmt.Errorf("%s %s: %w", method, target, err)
 		}
 	}()
@@ -114,10 +117,9 @@ func (c *connection) sendRequest(method, target string, content []byte) (err err
 	c.body.Reset()
 	if _, err := c.body.ReadFrom(response.Body); err != nil {
 		return err
-	} else if response.StatusCode != http.StatusOK {
+	}
+	if isReusable = !response.Close; response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d, expected 200: %.300s", response.StatusCode, c.body.Bytes())
-	} else if response.Close {
-		c.close()
 	}
 	return nil
 }
