@@ -17,7 +17,13 @@ The status is the minimum over all disks. It never says "all erased", only "eras
 
 A first version recorded whatever the majority's clocks gave. With three of five nodes answering and one of them a year behind, the earliest bound is a year old, and every clean replica looks overdue. Inspections now need precise bounds.
 
-A time that is derived from "no garbage now" is wrong for bytes that are still on their way. A repair that looked a file up before its delete therefore holds its replica's time. A rebuilt shard does not; that is a documented limit.
+A time that is derived from "no garbage now" is wrong for bytes that are still on their way. A repair that looked a file up before its delete therefore holds its replica's time. A new shard does not, so the last report of an absent disk proves nothing, and the status claims no time while a disk is absent.
+A present disk that is the last to erase such a shard remains a [known issue](../docs/known-issues.md#wrong-answers). Two fixes for that were not built:
+
+| Option | |
+|---|---|
+| Start the shard's ledger entry at the stripe's begin time | Not enough: the metadata has the disk's previous report until the next inspection. An old stripe would also make its disk overdue after each rebuild |
+| Lower the ledger, and wait for a heartbeat with it, before the shard's first write | Sufficient, but each rebuild then depends on a heartbeat, and needs the stripe's time from another member |
 
 ## Pacing
 

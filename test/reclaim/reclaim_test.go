@@ -33,6 +33,7 @@ func (s *site) checkErasureWithAbsentServer() {
 
 	s.waitUntilOverdue(deleteTime)
 	cluster.WaitUntil(s.t, convergenceTimeout, "the status counts the absent disk", func() bool { return s.getOverview().Storage.Reclaim.AbsentDiskCount == 1 })
+	require.Contains(s.t, s.getOverview().Deletes.Summary, "unknown while a disk is absent")
 	require.NotEmpty(s.t, s.searchFiles()[0])
 	require.Positive(s.t, s.MetadataNodes[0].ReadMetric("smalti_cluster_reclaim_overdue_disks"))
 

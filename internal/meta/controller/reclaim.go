@@ -38,7 +38,8 @@ func (c *Controller) describeReclaim(servers []*protocol.ServerStatus) *protocol
 	})
 }
 
-// summarizeReclaim takes the last report of an absent disk as it is, so its age grows until the disk returns or is removed.
+// summarizeReclaim takes the age of an absent disk from its last report, so that age grows until the disk returns or is removed.
+// It sets no ErasedBeforeUnixMilli meanwhile: after that report, the disk may have received a shard with files of earlier deletes.
 func summarizeReclaim(
 	servers []*protocol.ServerStatus, now time.Time, deadline time.Duration, getReport func(server uint32, disk uint64) *protocol.ReclaimReport,
 ) *protocol.ReclaimStatus {
@@ -71,7 +72,7 @@ func summarizeReclaim(
 			}
 		}
 	}
-	if status.UnknownDiskCount == 0 {
+	if status.UnknownDiskCount == 0 && status.AbsentDiskCount == 0 {
 		status.ErasedBeforeUnixMilli = oldestTime
 	}
 	return status

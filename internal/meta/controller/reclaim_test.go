@@ -22,9 +22,12 @@ func TestReclaimStatusCountsAbsentAndSilentDisks(t *testing.T) {
 		return summarizeReclaim(servers, time.UnixMilli(100_000), deadline, func(_ uint32, disk uint64) *protocol.ReclaimReport { return reports[disk] })
 	}
 	require.Equal(t, &protocol.ReclaimStatus{
-		DeadlineMilliseconds: 60_000, ErasedBeforeUnixMilli: 50_000, OldestAgeMilliseconds: 50_000, OldestDisk: "server /absent", Obstacle: "it is absent", AbsentDiskCount: 1,
+		DeadlineMilliseconds: 60_000, OldestAgeMilliseconds: 50_000, OldestDisk: "server /absent", Obstacle: "it is absent", AbsentDiskCount: 1,
 	}, summarize(time.Minute))
 	require.EqualValues(t, 1, summarize(10*time.Second).OverdueDiskCount)
+
+	servers[1].Reachable = true
+	require.EqualValues(t, 50_000, summarize(time.Minute).ErasedBeforeUnixMilli)
 
 	for _, report := range []*protocol.ReclaimReport{nil, {TrackedSinceUnixMilli: 50_000}} {
 		reports[3] = report
@@ -32,5 +35,23 @@ func TestReclaimStatusCountsAbsentAndSilentDisks(t *testing.T) {
 		require.Zero(t, status.ErasedBeforeUnixMilli)
 		require.EqualValues(t, 1, status.UnknownDiskCount)
 		require.Equal(t, report != nil, status.OverdueDiskCount == 1)
+	}
+}
+
+// A shard with a file that was deleted at 40 s is rebuilt on disk 2 after its report of 50 s. Disk 1 then erases that stripe.
+func TestAbsentDiskGivesNoErasureTime(t *testing.T) {
+	reports := map[uint64]*protocol.ReclaimReport{1: {ErasedBeforeUnixMilli: 99_000}, 2: {ErasedBeforeUnixMilli: 50_000}}
+	for name, absent := range map[string]*protocol.ServerStatus{
+		"unreachable": {Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target"}}},
+		"missing":     {Reachable: true, Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target", Missing: true}}},
+		"failed":      {Reachable: true, Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target", Health: protocol.DiskHealth_DISK_HEALTH_FAILED}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			servers := []*protocol.ServerStatus{{Reachable: true, Disks: []*protocol.DiskDetail{{Id: 1, Path: "/source"}}}, absent}
+			status := summarizeReclaim(servers, time.UnixMilli(100_000), 10*time.Second, func(_ uint32, disk uint64) *protocol.ReclaimReport { return reports[disk] })
+			require.Zero(t, status.ErasedBeforeUnixMilli)
+			require.EqualValues(t, 1, status.AbsentDiskCount)
+			require.EqualValues(t, 1, status.OverdueDiskCount)
+		})
 	}
 }

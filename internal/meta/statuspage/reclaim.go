@@ -28,7 +28,7 @@ func (o *Overview) assessReclaim() Verdict {
 	}
 	if status.ErasedBeforeUnixMilli != 0 {
 		parts = append(parts, "erased up to "+time.UnixMilli(status.ErasedBeforeUnixMilli).UTC().Format(timeFormat), "the oldest that may remain is "+age+" old")
-	} else if parts = append(parts, "unknown on "+countDisks(status.UnknownDiskCount)); verdict.Level == LevelOK {
+	} else if parts = append(parts, describeUnknownErasure(status)); verdict.Level == LevelOK {
 		verdict.Level = LevelUnknown
 	}
 	parts = append(parts, "deadline "+formatMilliseconds(status.DeadlineMilliseconds))
@@ -40,6 +40,13 @@ func (o *Overview) assessReclaim() Verdict {
 	}
 	verdict.Summary = strings.Join(parts, "; ")
 	return verdict
+}
+
+func describeUnknownErasure(status *protocol.ReclaimStatus) string {
+	if status.UnknownDiskCount == 0 && status.AbsentDiskCount > 0 {
+		return "unknown while a disk is absent"
+	}
+	return "unknown on " + countDisks(status.UnknownDiskCount)
 }
 
 func describeObstacle(storage *protocol.ClusterStatus) string {
