@@ -98,6 +98,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [stripe-serving](stripe-serving.md) | Serving an encoded volume |
 | [stripe-disasters](stripe-disasters.md) | Encoded volumes after a disaster |
 | [backup](backup.md) | Backups |
+| [reclaim-deadline](reclaim-deadline.md) | A deadline for the bytes of deleted files |
 
 ## Interfaces
 
