@@ -26,7 +26,7 @@ so the rates say little and the CPU times are inflated. Cells are µs of CPU for
 | List 1,000 keys | 809 | 1,231 | 1,797 | 304 | 128 |
 
 In the gateway's profile of small PUTs, system calls take 23%, the Go client 17%, MD5 8% and parsing the signature 5%. At an index node, Pebble's seeks take about 30%.
-Nothing was tuned after this profile.
+[S3 under load](s3-speed.md) continues from this profile.
 
 ## Wrong guesses
 

@@ -37,8 +37,11 @@ One client, tmpfs, a load average of 48; median and maximum in ms. tus used crea
 | 2.25 MB | 13, 36 | 65, 76 |
 | 300 MB | 1,314, 1,491 | 4,894, 5,598 |
 
-A request receives and saves in turn, and computes an MD5 that only S3 needs. 60 MB/s is above a phone's rate, so neither was changed.
+A request then received and saved in turn, and computed an MD5 that only S3 needs. With one part of overlap and no MD5, 300 MB took 2.6, 3.9 and 4.0 s instead of 4.7, 5.1 and 5.6 s,
+and the gateway's CPU time fell by a third (load average about 80; the two changes were not timed apart). `/submit` took 0.8 to 1.4 s. The final copy still writes every byte again.
 With `memory-limit` 64 MiB, 100 clients at 400 KB/s got three 503s. 400 clients got 1,700 and all finished, with 3% of the bytes repeated and a peak RSS of 229 MiB.
+A later run peaked at 207 MiB. The budget held at 48 MiB, and a heap profile showed no leak: 33 MiB were live beside the ballast, partly the Go client's copies of parts of exactly 256 KiB, which go in frames.
+The collector lets as much garbage accumulate as the live heap and `gc-headroom` together. Nothing was changed; sending such parts over HTTP, without the copies, is untried.
 
 ## Other decisions
 

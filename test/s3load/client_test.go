@@ -1,5 +1,5 @@
 // Package s3load measures the S3 API under load, through faults, and beside other stores. It has only benchmarks,
-// which need -benchtime 1x. docs/benchmarks.md has their results.
+// which need -benchtime 1x. docs/s3.md has their results.
 package s3load
 
 import (
