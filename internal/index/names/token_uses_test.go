@@ -32,3 +32,16 @@ func TestTokenCreatesOnlyItsCountOfUploads(t *testing.T) {
 	g.collectAfter(day)
 	require.LessOrEqual(t, g.runAudit().RowCount, initialRowCount+2, "only a claim and a batch result may remain")
 }
+
+func TestFirstResumableUploadStartsTheHistory(t *testing.T) {
+	x := newEmptyIndex(t)
+	x.advanceTime(0)
+	g := (&gateway{index: x}).openPeer()
+	require.Zero(t, g.readState().HistoryId)
+	g.requireOK(&schema.CreateUpload{Nonce: computeMD5(""), Resumable: &schema.ResumableTarget{}})
+	historyID := g.readState().HistoryId
+	require.NotZero(t, historyID)
+	g.advanceTime(time.Minute)
+	g.requireOK(&schema.CreateBucket{Name: "photos"})
+	require.Equal(t, historyID, g.readState().HistoryId)
+}
