@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -78,17 +80,32 @@ func TestFilesAreReadAndShardsRebuiltAfterFourAreDamaged(t *testing.T) {
 		require.Len(v.t, original, 14)
 		for _, indexes := range [][4]int{{0, 1, 2, 3}, {9, 10, 4, 13}, {10, 11, 12, 13}} {
 			shards := v.listShards()
+			var areRebuildsAllowed atomic.Bool
+			delayRebuilds := func(operation vfs.Operation, name string) error {
+				if operation == vfs.OperationWrite && strings.HasSuffix(name, ".shard.tmp") && !areRebuildsAllowed.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			for _, s := range shards {
+				s.getDevice().SetHook(delayRebuilds)
+			}
 			v.editFile(shards[indexes[0]].getDevice(), shards[indexes[0]].path, zeroBlocks)
 			v.editFile(shards[indexes[1]].getDevice(), shards[indexes[1]].path, func(content []byte) []byte { return content[:len(content)/3] })
 			v.editFile(shards[indexes[2]].getDevice(), shards[indexes[2]].path, func([]byte) []byte { return []byte(original[5]) })
 			lost := shards[indexes[3]]
 			disks := v.powerOff(lost.server)
 			require.NoError(v.t, disks[0].Remove(lost.path))
+			disks[0].SetHook(delayRebuilds)
 			v.startReady(lost.address, disks...)
+			previousCount := v.sumCounter("degraded_reads")
 			v.requireFiles()
+			if indexes[0] < 10 {
+				require.Greater(v.t, v.sumCounter("degraded_reads"), previousCount)
+			}
+			areRebuildsAllowed.Store(true)
 			v.waitUntil("the shards are rebuilt", func() bool { return slices.Equal(original, v.readShardFiles()) })
 		}
-		require.Positive(v.t, v.sumCounter("degraded_reads"))
 	})
 }
 
@@ -121,7 +138,11 @@ func TestTooFewShardsCauseNo404AndNoErasure(t *testing.T) {
 		}
 		v.editFile(shards[0].getDevice(), shards[0].path, func([]byte) []byte { return []byte(original[0]) })
 		v.requireFiles()
-		v.waitUntil("the shards are rebuilt", func() bool { return slices.Equal(original, v.readShardFiles()) })
+		// The scheduler keeps trying to encode such a volume again, which may now precede the rebuilds.
+		v.waitUntil("the shards are rebuilt or replaced", func() bool {
+			return slices.Equal(original, v.readShardFiles()) || !bytes.Equal(v.getState().Stripe.Id, shards[0].locator.Stripe)
+		})
+		v.requireFiles()
 	})
 }
 
