@@ -30,16 +30,17 @@ The second, third and fifth were timed in the same binary, but each affects only
 - **The row cache was a wrong guess.** Seeks took 32% of an index node, and the cache answered those for claims and for the rows that every command reads. Its maps and their garbage cost as much.
 - **The earlier ids gained nothing that these runs can show.** A profile under overload had the uploads making their own assigns and claims, because one prefetch ran at a time and waited for the index. The change removes that feedback.
 - **A longer life for prefetched ids** was rejected: quotas and the revocation of tokens rest on the 200 ms.
-- **A rotated listing costs 15 to 30% more CPU at the index,** probably because five nodes now wake their threads and share no read round.
+- **A rotated listing costs 10 to 30% more CPU at the index,** probably because five nodes now wake their threads and share no read round.
 - Not built: MD5 beside the transfer, and a fast path for `Expect` and percent-encoded paths. Parsing a request takes under 4% of the gateway's time, and the profile of small requests is flat apart from system calls (25%).
 
 ## Result
 
 [S3](../docs/s3.md#speed) has the table. Against the best peer, the ratios are 5.9 for small PUTs and 4.7 for listings, which meet the goals. Small GETs (3.3), GETs of 1 MiB (1.2) and the CPU of a PUT of 1 MiB (0.55) miss them.
-With 32 connections, the GETs of 1 MiB leave half of the cores idle, so their latency decides: a read round of the index, then one of the metadata, then two transfers.
+With 32 connections, the servers use half of the cores for GETs of 1 MiB, so latency probably decides: a read round of the index, then one of the metadata, then two transfers.
 
 ## Faults
 
-At 20,000 PUTs/s on one disk, none of the nine faults failed a PUT. At 30,000 and 40,000, every run had one period of 12 to 36 s with `SlowDown`. It began at different faults, and once before any.
+At 20,000 PUTs/s on one disk, none of the nine faults failed a PUT. At 30,000 and 40,000, every run had one period of 12 to 36 s with failures. The errors that were printed, in an earlier run, were `SlowDown`. It began at different faults, and once before any.
 In those periods the machine was 27 to 59% idle, tasks waited for I/O for 12 to 36% of the time, and calls took 116 to 445 ms. A gateway admits 2,048 requests, which at 20,000 a second each allows 100 ms.
 The first guess, that the load's own reconnects after a 503 sustained the overload, was wrong: keeping the connections changed nothing.
+The shared disk is the suspect. A run on tmpfs or on separate disks would decide that, and has not been made.
