@@ -13,6 +13,7 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 | A volume server crashed at its start | A request started a barrier while the disks were being initialized, before `Run` had given the session its inventory | The constructor sets it |
 | The index's garbage queue never drained | Claimed ids belonged to a volume that was lost with the metadata, so their deletes got 404 for good | A 404 counts as deleted |
 | `admin confirm-stopped` succeeded, and some deletes kept their 503 | Its command skips a volume whose replicas changed within the last window | The node repeats the command until no volume waits for those addresses |
+| A retired replica kept a deleted file of 299 bytes | Its garbage count was 0, since it reserves space for tombstones that only the index had | It is compacted after every discard. A crash between the two can still hide such a file until the replica is erased |
 | A seed took minutes of real time | While an index was unreadable, each comparison rebuilt it, and the rebuild requested the next comparison | The requests back off |
 | The index's audit found orphans two rounds after its restore | The check was wrong. A rebuild saves uncommitted copies, including those whose claims the restore had lost | Orphans are allowed in a disaster after a restore, and nowhere else |
 

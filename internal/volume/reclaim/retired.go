@@ -147,7 +147,8 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 			return err
 		}
 	}
-	if store.GetStats().GarbageBytes == 0 {
+	// The statistics reserve space for each tombstone, including those that only the index has, which can hide a small file.
+	if len(evidence.Keys) == 0 && store.GetStats().GarbageBytes == 0 {
 		return nil
 	}
 	return store.Compact(s.ctx, nil)
