@@ -18,6 +18,8 @@ var _ = register(&invariants, invariant{name: "No election", checkAnswer: func(s
 	hasFailed, delay := a.status == 0 || a.status >= http.StatusInternalServerError, harness.GetElapsed()-a.startTime
 	switch isMetadataRequest := a.kind == assignRequest || a.kind == lookupRequest; {
 	case s.round.severity != tolerated || slices.Contains(s.round.victims, s.findMachine(a.route)):
+	// After a restart of a majority, an id whose failed upload is stored may get 503; see "Single ids that wait" in docs/confirmation.md.
+	case hasFailed && s.maxSeverity > tolerated && a.file != nil && a.file.savedRound == nil && !a.file.isImported && s.countVotersWithCopy(a.file) > 0:
 	case isMetadataRequest && (hasFailed || delay >= maxMetadataDelay):
 		return fmt.Errorf("a metadata node of the majority fails, or is late, after %v", delay)
 	case a.kind == uploadRequest && a.file != nil: // Competing contents may split the votes, and the volume may be sealed.
