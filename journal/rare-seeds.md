@@ -29,3 +29,8 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 A volume was created on demand, gave out ids, and was lost with the metadata 0.6 s later, before any disk had recorded it. After a rebuild with every disk, its unused ids got 503 until a declaration of loss, which the simulated operator refused to make.
 A 404 would rest on an absence: the same disks result if the volume's three disks are unmounted. Assigning only from volumes that a replica has reported would remove the state, but delay the first upload of each collection by a heartbeat.
 The 503 names its command, so the operator may now declare the loss, if no catalog has the volume and no upload to the id was acknowledged. That waives no check of any answer.
+
+Two checks demanded more than the documented 503 of an id whose failed upload is stored, after a restart of a majority:
+
+- A read of such an id had to succeed in a later round of tolerated faults. It is now excused if a voter's disk has one of its contents.
+- The Go client repeats the delete of an abandoned id only after a read shows that the file is absent or its own, so that 503 keeps the bytes. Deleting without the read could erase another upload after a restore. The simulated operator now deletes the ids whose refusal names `smalti rm`.

@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -30,6 +34,7 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 		}
 		var failures []error
 		for _, volume := range slices.Sorted(maps.Keys(examples)) {
+			s.deleteUndecidedOrphans(volume)
 			_, sealError := callMetadata(s, protocol.SealVolume, &protocol.SealVolumeRequest{Volume: volume, Immediate: true})
 			_, compactError := callMetadata(s, protocol.Compact, &protocol.CompactRequest{Volume: volume})
 			failures = append(failures, examples[volume], sealError, compactError)
@@ -40,3 +45,22 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 	s.waitForConvergence()
 	return nil
 }})
+
+// deleteUndecidedOrphans deletes the uncommitted ids of a volume that the application never got, if their 503 says so.
+// The Go client does not delete an id that it has abandoned while a read cannot show whose file it is.
+func (s *simulation) deleteUndecidedOrphans(volume uint32) {
+	listing, _ := callMetadata(s, protocol.ListUncommittedFiles, new(protocol.ListFilesRequest))
+	for _, listed := range listing.GetVolumes() {
+		for index, key := range listed.Keys {
+			id := fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}
+			if _, isKnown := s.filesByKey[fileKey{id.Volume, id.Key()}]; isKnown || id.Volume != volume {
+				continue
+			}
+			a := newAnswer(lookupRequest, drawElement(s, s.metadataAddresses), nil)
+			if s.sendHTTP(a, http.MethodGet, "dir/lookup?fileId="+id.String(), nil); strings.Contains(a.errorText, "smalti rm") {
+				s.logf("deleting %s, which the Go client has abandoned", id)
+				s.callGoClient(new(answer), http.StatusAccepted, func(ctx context.Context) error { return s.goClient.Delete(ctx, id.String()) })
+			}
+		}
+	}
+}
