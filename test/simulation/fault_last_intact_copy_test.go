@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ var _ = register(&faults, newLastingFault("lasting outage of the last intact cop
 		restorePower := s.cutPower(s.listOtherServers(target)...)
 		copies := s.scanDisks()
 		files := drawSubset(s, filterElements(s.listLiveFiles(), func(f *file) bool {
-			return hasReplica[f.volume] && slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool {
+			// Damage to each shard with a part of the file could exceed the code's parity; see docs/known-issues.md.
+			isEncoded := slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool { return path.Ext(c.path) == ".shard" })
+			return !isEncoded && hasReplica[f.volume] && slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool {
 				return c.server == target && c.getVolumeID() == f.volume && c.hasWholeContent(f.savedContent)
 			})
 		}), 5)
