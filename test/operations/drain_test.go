@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,13 @@ func TestDrainIsDoneOnlyOnceTheServerStoresNoFile(t *testing.T) {
 	cluster.Restart(server)
 	require.Contains(t, string(c.RunCommand("admin", "drain", server.Address)), "Done.")
 	require.Equal(t, 3, countDeletedCopies(t, c))
+
+	cluster.Stop(server)
+	var output []byte
+	cluster.WaitUntil(t, time.Minute, "the server is removed", func() bool {
+		var err error
+		output, err = c.NewCommand("admin", "remove-server", server.Address).CombinedOutput()
+		return err == nil
+	})
+	require.Contains(t, string(output), "Wipe or destroy")
 }

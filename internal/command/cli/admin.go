@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -158,6 +159,9 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 	}
 }
 
+// wipeNotice goes to stderr, so that --json also prints it.
+const wipeNotice = "The removed disks may still hold deleted files, and the reclaim deadline no longer covers them. Wipe or destroy them."
+
 type removeServerCommand struct {
 	Server string `arg:"" help:"Id or address."`
 }
@@ -166,6 +170,7 @@ func (c *removeServerCommand) Run(ctx context.Context, s *adminSession) error {
 	if _, err := callProcedure(ctx, s.session, protocol.RemoveServer, &protocol.RemoveServerRequest{Server: c.Server}); err != nil {
 		return err
 	}
+	fmt.Fprintln(os.Stderr, wipeNotice)
 	return s.printConfirmation("Removed server %s.", c.Server)
 }
 

@@ -37,6 +37,7 @@ func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absent
 		return err
 	}
 	fmt.Fprintln(os.Stderr, `The loss is declared. "smalti admin accept-loss" lists the volumes that still get 503.`)
+	fmt.Fprintln(os.Stderr, wipeNotice)
 	return nil
 }
 

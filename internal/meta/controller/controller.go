@@ -171,7 +171,8 @@ func (c *Controller) observeState() {
 			}
 			c.enqueueReclaimRequests(heartbeat)
 		},
-		Restored: func(uint64) { c.sweep.requestFastPass() },
+		DiskRemoved: c.logDiskRemoval,
+		Restored:    func(uint64) { c.sweep.requestFastPass() },
 	})
 }
 

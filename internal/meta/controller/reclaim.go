@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 // enqueueReclaimRequests runs for each applied heartbeat.
@@ -76,4 +77,10 @@ func summarizeReclaim(
 		status.ErasedBeforeUnixMilli = oldestTime
 	}
 	return status
+}
+
+// logDiskRemoval warns, because the reclaim status stops covering the bytes of disk.
+func (c *Controller) logDiskRemoval(server *metadata.Server, disk uint64) {
+	c.logger.Warn("a disk was removed from its server, and may still hold deleted files; wipe or destroy it unless it is in service again",
+		"server", server.Location.GetAddress(), "disk", formatDisk(disk))
 }

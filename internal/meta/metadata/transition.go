@@ -72,7 +72,7 @@ func (t transition) accountReplica(volume uint32, replica ReplicaPlacement, sign
 	server := t.getServer(replica.Server).clone()
 	server.FindDisk(replica.Disk).account(volume, replica, sign)
 	t.forgetUnusedDisks(server)
-	t.touchServer(server.ID).ordered.Store(server)
+	t.storeServer(server)
 }
 
 // account adds a replica if sign is 1, and subtracts it if sign is -1.
@@ -103,7 +103,7 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 }
 
 func (t transition) publishServer(server *Server) {
-	t.touchServer(server.ID).ordered.Store(server)
+	t.storeServer(server)
 	for _, observer := range t.state.observers {
 		if observer.ServerChanged != nil {
 			observer.ServerChanged(t.slot, server)

@@ -143,7 +143,7 @@ func (t transition) accountShards(volume, other *Volume, sign int) {
 					server.FindDisk(member.Disk).accountShard(stripe, sign)
 					t.forgetUnusedDisks(server)
 				}
-				t.touchServer(server.ID).ordered.Store(server)
+				t.storeServer(server)
 			}
 		}
 	}
