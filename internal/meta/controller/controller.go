@@ -57,8 +57,8 @@ type Config struct {
 	ReadClock func(context.Context) (clock.Bounds, error)
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
-	// IsExcludedFromUploads, unless nil, is as in scheduler.Observation. IsIsolated, unless nil, is as in protocol.ServerStatus.
-	IsExcludedFromUploads, IsIsolated func(server uint32) bool
+	// IsIsolated, unless nil, is as in protocol.ServerStatus.
+	IsIsolated func(server uint32) bool
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
 	IsAwaitedAsWitness func(server uint32) bool
 	// IsHistoryConfirmed, unless nil, is false from a restart of a majority until the log has its record.
@@ -215,7 +215,7 @@ func (c *Controller) newPlanner() *scheduler.Planner {
 		return scheduler.Observation{
 			Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server), IsStalled: c.stalls.isServerStalled(server),
 			IsReplaced: c.health.isReplaced(server), IsReturnExpected: c.isReturnExpected(server), ShardStall: c.stripes.getStall(server),
-			IsExcludedFromUploads: c.config.IsExcludedFromUploads != nil && c.config.IsExcludedFromUploads(server),
+			IsExcludedFromUploads: c.IsExcludedFromUploads(server),
 		}
 	})
 	planner.SetTime(c.stripes.getTime())

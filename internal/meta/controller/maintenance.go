@@ -136,10 +136,10 @@ func (c *Controller) hasUploadQuorumOutsideMaintenance() bool {
 	return replicaset.HasUploadQuorum(len(workingDomains))
 }
 
-// IsDrainedForMaintenance reports whether assigns should avoid the server because of its maintenance. They avoid
-// none while the others cannot save an upload, since they would then rank running servers like stopped ones.
-func (c *Controller) IsDrainedForMaintenance(server uint32) bool {
-	return c.state.Server(server).IsInMaintenance() && !c.health.isMaintenanceIgnored.Load()
+// IsExcludedFromUploads is the only reason for which a reachable server gets neither assigns nor new replicas: it is isolated or in
+// maintenance. Maintenance is ignored while the others cannot save an upload, since assigns would then rank running servers like stopped ones.
+func (c *Controller) IsExcludedFromUploads(server uint32) bool {
+	return c.config.IsIsolated != nil && c.config.IsIsolated(server) || c.state.Server(server).IsInMaintenance() && !c.health.isMaintenanceIgnored.Load()
 }
 
 // expireMaintenance updates isMaintenanceIgnored, and ends each maintenance whose time is over by the clocks of a majority.

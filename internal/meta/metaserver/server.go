@@ -103,7 +103,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
-		IsExcludedFromUploads: s.isExcludedFromUploads, IsIsolated: s.liveness.IsIsolated,
+		IsIsolated:         s.liveness.IsIsolated,
 		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed, ListClassDemands: s.keys.ListClassDemands, ReadClock: s.clock.ReadBounds,
 	}
 	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
@@ -115,13 +115,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	return s, nil
 }
 
-// isExcludedFromUploads is the only reason for which a reachable server gets neither assigns nor new replicas.
-func (s *Server) isExcludedFromUploads(server uint32) bool {
-	return s.liveness.IsIsolated(server) || s.controller.IsDrainedForMaintenance(server)
-}
-
 func (s *Server) takesUploads(server uint32) bool {
-	return s.liveness.IsReachable(server) && !s.isExcludedFromUploads(server)
+	return s.liveness.IsReachable(server) && !s.controller.IsExcludedFromUploads(server)
 }
 
 func (s *Server) registerProcedures() {
