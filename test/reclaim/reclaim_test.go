@@ -22,6 +22,7 @@ var runsAllTests = flag.Bool("all", false, "also run the slower tests")
 
 // checkErasureWithAbsentServer deletes 0.1% of the files, while a server with the bytes of one is down.
 func (s *site) checkErasureWithAbsentServer() {
+	s.requireErasure(time.Now()) // A disk that stops before its first report has no time.
 	paths := s.searchFiles()
 	require.NotEmpty(s.t, paths[0])
 	absent := s.VolumeServers[slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool {
