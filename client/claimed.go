@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 )
 
@@ -25,6 +26,7 @@ type ClaimingUploader struct {
 	client     *Client
 	owner      IDOwner
 	prefetcher prefetcher
+	limiter    limiter
 }
 
 // NewClaimingUploader is for the packages of this module.
@@ -45,6 +47,12 @@ func (u *ClaimingUploader) Upload(ctx context.Context, content io.Reader, attrib
 		u.owner.ReleaseFiles(ids.taken...)
 	}
 	return info, err
+}
+
+// RunLimited calls write, which waits for the owner and may upload a small file, or fails with the code Overloaded.
+// The limit of Upload does not see the owner's latency, so the owner's queue would grow until every call in it timed out.
+func (u *ClaimingUploader) RunLimited(ctx context.Context, write func() error) error {
+	return u.limiter.run(ctx, timeouts.Request, write)
 }
 
 func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) error {

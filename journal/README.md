@@ -59,6 +59,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [name-index-node](name-index-node.md) | A second replicated log, with its rows in Pebble |
 | [name-index-service](name-index-service.md) | Running the name index |
 | [s3-api](s3-api.md) | The S3 API: one call of the index for a small request |
+| [s3-speed](s3-speed.md) | The speed of S3, and its overloads |
 
 ## Uploads and reads
 
@@ -141,6 +142,8 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [full-size-metadata](full-size-metadata.md) | Metadata at 4 billion files |
 | [separate-machines](separate-machines.md) | 600 volume servers, on one machine and on many |
 | [performance-0.1.0](performance-0.1.0.md) | The comparison of release 0.1.0 with SeaweedFS |
+| [performance-0.4.0](performance-0.4.0.md) | The runs of release 0.4.0 beside 0.3.0 and SeaweedFS |
+| [earlier-figures](earlier-figures.md) | Figures of earlier releases that left the manual |
 | [performance-0.2.0](performance-0.2.0.md) | The runs of release 0.2.0 beside 0.1.0 and SeaweedFS |
 | [two-thousand-servers](two-thousand-servers.md) | 2,000 servers in three zones |
 
@@ -149,6 +152,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | Entry | Subject |
 |---|---|
 | [outside-check](outside-check.md) | Checking the promises from outside, under rounds of random faults |
+| [feature-check](feature-check.md) | One recorded history of all features, and its planted bugs |
 | [overlapping-faults](overlapping-faults.md) | The same on a deployed site, with overlapping faults and a scan of the disks |
 | [release-checks](release-checks.md) | The seeds and verdicts of those checks for each release |
 | [whole-system-simulation](whole-system-simulation.md) | A deterministic simulation of all nodes, clients and commands |
@@ -156,6 +160,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [weakened-tests](weakened-tests.md) | A review of the tests that were loosened before 0.2.0 |
 | [review-design](review-design.md) | Package boundaries, duplicated logic and unsafe defaults |
 | [package-layout](package-layout.md) | Groups of packages, and the check of their imports |
+| [binary-size](binary-size.md) | Why the binary doubled |
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
 | [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
 | [environment-assumptions](environment-assumptions.md) | Assumptions about the environment |

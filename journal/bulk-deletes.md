@@ -38,7 +38,24 @@ The guess that a fixed limit suffices was wrong. Uploads from a pool of 512 conn
 | Both | 0 |
 
 Three later runs with both, at the measured rates, failed 0, 684 (load average 113) and 0 uploads. In two of the four, only 7% of the deletes succeeded, below the test's 10%.
-So this route is not shown to hold. The gateway is not pinned, and competed with the other jobs; it needs runs on an idle machine.
+The gateway is not pinned, and competed with the other jobs. The next section has runs on idle cores.
+
+## A fixed limit refused deletes that the cluster could serve
+
+The limit of 128, which fell to 16 while goroutines waited for a thread, was tuned on four cores. On 32, `make test-faults` deletes 40,000 files a second on six servers, which needs 130 to 330 in progress at each.
+Deletes took up to 10 s from its fifth second on, and a closed loop reached 44,000 a second over HTTP, against 79,000 for release 0.3.0.
+
+A volume server now admits as many deletes as it has ended in 100 ms, and at least 128. On four cores that is about the old limit, and by Little's law a purge adds about 100 ms on any hardware.
+The limit falls only while deletes wait, by half in 0.8 s, so it survives an outage and the backlog after it. Only a gateway still yields by its saturation.
+
+A server that has just started has no measurement. With 128, five deletes of the backlog after a crash of all nodes took 1.1 s, so it starts at 512.
+
+| `make test-purge` on idle cores, one run each | Failed uploads and reads | Successful deletes: HTTP, Go client, gateway | Longest upload, s |
+|---|---|---|---|
+| A start at 128, and a gateway's limit falls to an eighth | 0 | 32%, 33%, **7.8%, below the test's 10%** | 1.6, 1.1, 0.5 |
+| A start at 512, and it falls to a quarter | 0 | 35%, 31%, 23% | 1.2, 1.3, 0.2 |
+
+The gateway's second run measured lower capacities, and so had 39% fewer requests, since other work had begun on the machine.
 
 ## While a replica is down
 

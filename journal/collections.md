@@ -42,8 +42,22 @@ A reserved collection has no key. Its callers name it in each read and delete, a
 | Read, default collection | 73, 102, 79 | 57, 48, 54 |
 | Read, private | 91, 94, 92 | 55, 54, 53 |
 
-Twenty collections cost 22 to 29% more CPU, probably because each write covers fewer files of a volume. Saturated servers were not measured.
+Twenty collections cost 22 to 29% more CPU. In a profile of two volume servers, the writes of replica files grew from 9 to 14% of a larger total: a batch has one `pwritev` for each volume, and 20 collections have at least 40 volumes.
+Deferring those writes behind the journal was not tried. A private read spent 7% of a volume server's CPU in `hmac.New`. Pooling the keyed hashes cut a verification from 9 allocations to 3, and from 2.4–7.2 µs to 0.8–1.2 µs
+(`BenchmarkVerifyReadToken`, three alternating runs at a load of 100). A first version with one pool was slower than none for 20 keys, so the pools are by a hash of the key. Saturated servers were not measured.
 At a load of about 100, the first upload to one of 1,000 idle collections took 59 ms, and 103 and 90 ms while a metadata node was paused.
+
+`make bench-collections` on an idle machine with 32 cores, on tmpfs, at `a4f3691`, before the pooled hashes. Both goals of 90% of the default collection's rate are met.
+
+| Operation | Thousands/s | Server CPU, µs each |
+|---|---|---|
+| Upload, default collection | 98, 101, 98 | 98, 103, 109 |
+| Upload, 20 collections | 100, 104, 101 | 149, 153, 159 |
+| Upload with a ttl | 97, 99, 96 | 107, 108, 108 |
+| Read, default collection | 140, 136, 124 | 53, 71, 71 |
+| Read, private | 141, 143, 132 | 57, 59, 61 |
+
+The rates hardly differ while the CPU does, so something other than the servers' CPU limits these loops. Twenty collections cost half as much CPU again.
 
 ## Four wrong answers that a review found
 

@@ -59,3 +59,16 @@ A round plans up to 4,096 volumes, and the routine sweep 256.
 
 Each placement scans all disks, and the profile showed cache misses, since the disks were shuffled pointers. They are now contiguous. Rebalancing tested every underfilled disk for every replica;
 it now tests those that complete a copyset, and those of empty servers. The rounds of several seconds remain: they delay the next creations, while the writable volumes take uploads.
+
+## A background move undid an operator's move
+
+`make test-faults` reported two stale locations in three minutes. Each lookup came 2 to 4 s after an acknowledged `admin move`: one lacked the target, and one had the source again. Neither answer was stale.
+The operator's move had added a copyset, and a consolidating move emptied it at once. The simulator's clusters never have the 16 volumes in one copyset that this needs.
+
+| Option | Why not |
+|---|---|
+| Teach the checker about background moves | An operator's command would still be undone within seconds, with no message |
+| A delay after each move | It is undone later, and the time would have to be in the log |
+| **One bit in the replica that the operator's move adds** | Chosen. Such a volume is left out of consolidation and automatic filling. A repair or `admin rebalance` that replaces the replica ends that |
+
+Release 0.3.0 would drop the bit, so both kinds of move wait for the finalize.

@@ -89,7 +89,7 @@ uploads at the same time as it.
 
 From 0.5 to 2.5 million imported files, the live heap of a restarted volume server that has served every map grew by 0.77, 0.78, 0.77 and 0.71 bytes a file.
 The same method says nothing about a metadata node: -1.35, 1.90, 1.84 and -1.16 bytes, because the log's tail dominates a heap of 72 MB. In a profile of the last run, the bitmaps grew by 0.53 bytes a file, with
-no other allocation near that. [Imported volumes](../docs/imports.md#cost) compares the state alone with that of native files.
+no other allocation near that. [Imported volumes](earlier-figures.md#imported-files-020) compares the state alone with that of native files.
 
 ## Not measured
 

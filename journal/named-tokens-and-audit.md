@@ -58,3 +58,12 @@ Five metadata nodes and four volume servers with TLS on tmpfs, on 32 cores with 
 | Named and limited | 13.3, 14.0, 13.5 |
 
 The ranges overlap, so a cost of a few percent is neither shown nor excluded. With a named token and an audit file, no upload or delete failed in two runs at 1,000 requests/s during which a metadata node was paused for 2.5 s.
+
+## In the simulator
+
+A simulated cluster with credentials would need TLS under clock steps of 400 days, and a token in every request of every operation. Named tokens are not signed, so five edits in the build overlay
+make a cluster without credentials enforce those that a request presents. That covers the leases, the revocation, the limits and the rebuild, but not the signed tokens of a redirect, which `test/access` has.
+
+The first invariant expected a record for every 202. A delete in a dropped volume has none, since the Go client answers it from the lookup, and nothing is executed.
+
+A test of limited tokens on imported ids found that `/dir/lookup` got 401 for every private imported file, and so issued no read token: the metadata node reads such a file at a volume server to learn whether it exists, and had no token itself.

@@ -1,6 +1,6 @@
 # The runs on one machine for release 0.2.0
 
-There were two series. [Performance](../docs/performance.md#one-machine) has the medians of [the second](#the-series-at-c454f82). The machine had 32 AMD EPYC vCPUs, one virtual disk and a limit of 20,000 open files, and ran nothing else.
+There were two series. [Performance](earlier-figures.md#one-machine) has the medians of [the second](#the-series-at-c454f82). The machine had 32 AMD EPYC vCPUs, one virtual disk and a limit of 20,000 open files, and ran nothing else.
 
 ## Method
 

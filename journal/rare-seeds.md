@@ -14,8 +14,9 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 | The index's garbage queue never drained | Claimed ids belonged to a volume that was lost with the metadata, so their deletes got 404 for good | A 404 counts as deleted |
 | `admin confirm-stopped` succeeded, and some deletes kept their 503 | Its command skips a volume whose replicas changed within the last window | The node repeats the command until no volume waits for those addresses |
 | A retired replica kept a deleted file of 299 bytes | Its garbage count was 0, since it reserves space for tombstones that only the index had | It is compacted after every discard. A crash between the two can still hide such a file until the replica is erased |
+| An import's map got 404 for good. The files of a map could have, after the cutover | No replica repeats an upload to an import volume, on the assumption that a restore which loses a commit also loses the later map. But an importer outlived the restore, and published afterwards | A restart of a metadata majority ends the importer's session, which repeats the work since its last map. Clearing the sessions in the log would have changed every import volume at each restart |
 | A seed took minutes of real time | While an index was unreadable, each comparison rebuilt it, and the rebuild requested the next comparison | The requests back off |
-| The index's audit found orphans two rounds after its restore | The check was wrong. A rebuild saves uncommitted copies, including those whose claims the restore had lost | Orphans are allowed in a disaster after a restore, and nowhere else |
+| The index's audit found orphans two rounds after its restore | The check was wrong. A rebuild or a restart of a metadata majority saves uncommitted copies, including those whose claims the restore had lost | One orphan is allowed for each file that was uploaded before the restore's audit, and saved after the previous audit |
 
 ## Wrong guesses
 
@@ -23,6 +24,8 @@ Each failure below was traced to its cause on the commit that showed it. A fix u
 - The report of the empty voter alone changed nothing: the scheduler removed a shadowed source at the seal, since it waited only for available replicas.
 - The first record of the initial voters had each disk note its own replica. Within 500 seeds, a voter that had been down since the volume's creation had no record, and counted as absent although its disk was there.
 - That backoff first counted from the end of the last comparison. Before the first one that is the zero time, which means no comparison, so a replica stayed unverified. Seed 108 found it.
+- Sixteen late orphans had consecutive keys, which looked like ids that a gateway had claimed before the restore. The runbook and the simulated operator then restarted the gateways. But prefetched ids expire after 200 ms.
+  A replay showed uploads from 16 s before the restore, which the replicas repeated 172 s later, when all metadata nodes restarted. The gateways' restart is gone again.
 
 ## Not fixed in the system
 
@@ -32,5 +35,5 @@ The 503 names its command, so the operator may now declare the loss, if no catal
 
 Two checks demanded more than the documented 503 of an id whose failed upload is stored, after a restart of a majority:
 
-- A read of such an id had to succeed in a later round of tolerated faults. It is now excused if a voter's disk has one of its contents.
+- A read of such an id had to succeed in a later round of tolerated faults. Its 503 is now excused if a voter's disk has one of its contents. A timeout or a failed unconditional delete is not.
 - The Go client repeats the delete of an abandoned id only after a read shows that the file is absent or its own, so that 503 keeps the bytes. Deleting without the read could erase another upload after a restore. The simulated operator now deletes the ids whose refusal names `smalti rm`.

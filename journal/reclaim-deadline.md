@@ -17,13 +17,34 @@ The status is the minimum over all disks. It never says "all erased", only "eras
 
 A first version recorded whatever the majority's clocks gave. With three of five nodes answering and one of them a year behind, the earliest bound is a year old, and every clean replica looks overdue. Inspections now need precise bounds.
 
-A time that is derived from "no garbage now" is wrong for bytes that are still on their way. A repair that looked a file up before its delete therefore holds its replica's time. A new shard does not, so the last report of an absent disk proves nothing, and the status claims no time while a disk is absent.
-A present disk that is the last to erase such a shard remains a [known issue](../docs/known-issues.md#wrong-answers). Two fixes for that were not built:
+## Bytes that arrive after a report
+
+A time that is derived from "no garbage now" is wrong for bytes that are still on their way. The first version knew that only of repairs. A shard that was moved, rebuilt or encoded with an
+already deleted file got the time of its new disk's last inspection. If that disk was the last to erase the stripe, the status passed the delete. `test/fencing/erasure_time_test.go` shows it for a move and for an encoding,
+with a reader's lease on the last shard. It is the problem of global virtual time: a minimum over all processes misses a message in transit.
 
 | Option | |
 |---|---|
-| Start the shard's ledger entry at the stripe's begin time | Not enough: the metadata has the disk's previous report until the next inspection. An old stripe would also make its disk overdue after each rebuild |
-| Lower the ledger, and wait for a heartbeat with it, before the shard's first write | Sufficient, but each rebuild then depends on a heartbeat, and needs the stripe's time from another member |
+| Start the shard's entry at the stripe's begin time | Not enough: the metadata has the disk's previous report until the next inspection, up to an hour. An old stripe would also make its disk overdue after each rebuild |
+| Lower the disk's time to the cluster's minimum | Right, but under steady moves some disk always has that minimum, so it never advances |
+| Keep a time for each stripe in the metadata | Not built. A rebuild loses it, and it must outlast the stripe on every disk that ever had a shard |
+| **Copy the stripe's time with the shard. Sync it in the ledger, and wait for a heartbeat with it, before the first block** | Chosen. The sources are read later, so they cannot have reported the erasure before. It costs each shard a synced ledger and a heartbeat |
+
+"This stripe has no file that was deleted before T" is a fact that never changes, so any member's time will do, and the response with the descriptor carries it. An encoder reads the clock before it lists the live files.
+
+A search for the same kind found these:
+
+| Bytes without evidence | Now |
+|---|---|
+| A streamed upload whose id is deleted meanwhile: its extents counted as needed space | Uploads and repairs register their keys in the store, also in a retired one, and a deleted key holds its time |
+| A quarantined copy that a retired replica leaves | It is listed after the replicas are inspected, and starts at the disk's oldest time |
+| A small discarded file in a retired replica, after a restart: the space reserved for 100 tombstones that only the index had hid it, so the status claimed its erasure | A closed store with tombstones counts as garbage until this process has compacted it |
+| A report from before a disk was reopened, or its server registered again | It gives the age, and claims nothing |
+| A metadata node that lags may have the source's report without the target's | `smalti status` claims no time unless its node is current |
+| A removed disk left the minimum, with a warning in a log | It stays in the replicated state until it returns, or an operator confirms its wipe. A drained disk too: the last report is not ordered with the removal, and the runbook wipes it anyway |
+| A disk without any report had no age, so it never became overdue | The log records when it was first found silent. A timer in memory would restart with each metadata node |
+
+The simulator had compared only the cluster's minimum with the disks, and only after the faults. The minimum hides a wrong time unless that disk is also the last, so it now checks each server's own time, during the faults.
 
 ## Pacing
 

@@ -2,6 +2,31 @@
 
 These are the runs of the [outside check](../docs/testing.md#the-outside-check) before each release.
 
+## Release 0.4.0
+
+One machine of 32 cores, with the disks on tmpfs. No run lost a saved file or served a wrong byte, but **neither check passed for 15 minutes, and both long runs ended before their final audit was complete.**
+`test-faults` had seed 17445860380617335358, except in its first run. `test-faults-overlapping` had seed 20270108, and began with an upgrade from 0.3.0. In the long runs, other work used up to four cores at the lowest priority.
+
+| Run | Commit | Machine | Verdict |
+|---|---|---|---|
+| `test-faults`, 3 minutes, seed 20270108 | `4c38ef5` | Busy | **Failed:** 930,000 late and 14,000 failed calls, from the [limit on deletes](bulk-deletes.md), and two [moves that were undone](copysets.md). Both were fixed |
+| `test-faults`, 3 minutes | `a4f3691` | Idle | **Failed:** five deletes took 1.1 s after a crash of all nodes, and a read of a failed upload 4 s |
+| `test-faults`, 15 minutes | `565306f` | Idle | **Failed:** 9,876 of 36 million deletes took 1 to 3.1 s. No upload was late. 178 faults, 163 million operations. The audit stopped at one failed upload whose deletes had reached no server; it now repeats such a delete |
+| `test-faults-overlapping`, 20 s | `f52c28c` | Busy | **Failed:** 503s for the ids of failed uploads, and a 400 for an upload during a rebuild, since fixed |
+| `test-faults-overlapping`, 2 minutes | `a4f3691` | Idle | **Failed:** late answers for two ids of failed uploads |
+| `test-faults-overlapping`, 15 minutes | `565306f` | Idle | **Failed:** three ids of failed uploads got 503 or a late 404. No commit took over 0.71 s. 313 faults, 45 million operations. After the rebuild with a late server, one volume waited for `admin accept-loss`, which ended the run |
+
+- **Failed uploads.** After a restart of a majority, such an id gets 404 only once two initial voters show that they lack it. The check demanded that within a second, also with one of them down.
+  It now deletes such an id first if a replica's 503 asks for that. A fault that begins after that probe, a read of a video and an incomplete volume still fail it.
+- **Late deletes.** The slow requests that were examined followed a crash or power loss of all nodes, and spent most of their time outside every traced stage, which fits the queue of the delete limit.
+  Raising its first value from 128 to 512 did not help: the same crash then made 396 deletes late instead of five. The cause is not established.
+- **The incomplete volume** was created after the finalize, and sealed at once by an operator. Why the rebuild lacked its witnesses was not traced.
+- Neither check had run since zones, the delete limit and the rules for missing witnesses were added. Three minutes of `test-faults` found two faults that the simulator had not.
+
+`make test-promises` ran for five minutes at `4455125`, on 12 cores beside other tests. Its record of S3, tus, collections, tokens and encoded volumes had no violation through 131 faults, and the native API had four late or failed calls.
+**It failed before its audits:** after the second rebuild, two servers waited 10 s for their disks to close, restarted in the same process, found their own lock, and exited. What held the disks was not found. Its seed was 20506526907511461.
+A second run, with `-duration=2m` and seed 1068996533216319961, passed with all audits and the restore: 79 faults, no violation. That does not clear the first.
+
 ## Release 0.3.0
 
 Release 0.3.0 ran on one machine of 32 cores. No run had a wrong answer, but **`test-faults-overlapping` has not passed for 15 minutes at its full load.**

@@ -43,4 +43,22 @@ With 32 connections, the servers use half of the cores for GETs of 1 MiB, so lat
 At 20,000 PUTs/s on one disk, none of the nine faults failed a PUT. At 30,000 and 40,000, every run had one period of 12 to 36 s with failures. The errors that were printed, in an earlier run, were `SlowDown`. It began at different faults, and once before any.
 In those periods the machine was 27 to 59% idle, tasks waited for I/O for 12 to 36% of the time, and calls took 116 to 445 ms. A gateway admits 2,048 requests, which at 20,000 a second each allows 100 ms.
 The first guess, that the load's own reconnects after a 503 sustained the overload, was wrong: keeping the connections changed nothing.
-The shared disk is the suspect. A run on tmpfs or on separate disks would decide that, and has not been made.
+
+On an idle machine with tmpfs, one run of `make bench-s3-faults` at `a4f3691` failed none of 40,000 PUTs/s. The p99 was 64 ms without a fault, 48 to 71 ms through the faults of an index or metadata node,
+246 to 299 ms through those of a volume server, and 561 ms in the cold start.
+
+## An overloaded index
+
+The search for a congestion collapse found one, in another configuration than the one above. The Go client's limit sees only the upload, and a gateway stops counting a request after a second. So nothing bounded the wait
+for the index but its 32 MiB of queue and the timeout of 10 s. Once a gateway's share of the index's rate is below its limit on requests, as with many gateways, the queue grows until each operation reaches the head at its deadline.
+Small PUTs and deletes now run under a second instance of the client's limiter, which covers the claim, the upload and the command. Larger content stays counted against the memory limit until it is named.
+
+`TestOverloadedIndexRefusesOnlyTheExcess` has the real handler and index client on a simulated clock, and an index that applies 400 operations/s.
+
+| | Without the limit | With it |
+|---|---|---|
+| Saved of 8,000, in the second 10 s at twice that rate | 0 | 4,093 |
+| Longest answer then | 10.4 s | 1.02 s |
+| Failed of 560, 3 s after the return to 70% | 560 | 0 |
+
+Rejected without building it: refusing by the age of the index client's queue. That comes after the upload, so each refusal would cost three copies and a delete.

@@ -52,7 +52,7 @@ A declaration of loss already requires that the absent servers have stopped, so 
 | Delete the unreadable files | Only a read of every file can tell which they are, and the operator would never learn their ids |
 | **Retire the stripe** | An existing transition. The readable files return to full replicas, and the others get 503 until they are deleted, like any file without a holder |
 
-The state counts disks, and not the members' reports. A server reports each shard as missing until it has read the descriptor, so a restart of the site would have made every volume wait.
+The state counts disks, and not the members' reports. A server has no report until it has read its descriptors, so a restart of the site would have made every volume wait.
 
 ## Salvage
 

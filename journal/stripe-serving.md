@@ -74,6 +74,14 @@ One volume of 255 files of 4.2 MB, 18 volume servers in six racks on one machine
 
 Three earlier runs, with 74 to 98 runnable threads, took 3.2 to 5.5 s. The gain is from parallelism, not from less CPU. SeaweedFS's `ec.rebuild` rebuilt nothing in this setup, and the cause was not found, so the last row has no comparison.
 
+`make compare-erasure` at `a4f3691`, on an idle machine with 32 cores and one disk; 1.08 GB, in three alternating runs:
+
+| Seconds | Encoding | Rebuild of a shard |
+|---|---|---|
+| Smalti | 5.82, 3.11, 2.89 | 0.90, 0.89, 0.95 |
+| SeaweedFS 4.18, with shards on 1, 1 and 14 servers | 0.83, 0.96, 3.35 | 12.32, 2.36, 12.45 |
+| Plain files | 0.91, 1.00, 1.03 | 0.28, 0.32, 0.29 |
+
 ## What the simulation found
 
 | Fault | Result | Change |
@@ -82,3 +90,24 @@ Three earlier runs, with 74 to 98 runnable threads, took 3.2 to 5.5 s. The gain 
 | A shard's footer is damaged, and its stripe is then replaced | Nothing said whose shard it was, so it stayed, with the bytes of deleted files | The first fix took the volume from the server's listing, and missed a shard that was damaged after its removal. The file name now has the volume and the stripe's number |
 | One row is corrupt in too many shards while a retired full replica is down | That replica was kept, but its files got 503 | It offers the files that no replica can read. Index replicas copy those to their stores, and a re-encoding ends the damage |
 | A manifest file is damaged under a running server | Only the next start noticed | The scrub reads it |
+
+## What a review found
+
+| Finding | Cause | Change |
+|---|---|---|
+| Three shards of RS(4,2) are truncated after the verification, and the last full replica is still erased. The files were lost | A server confirmed its shard from memory, so the proof was as old as the last scrub: up to 2.4 days | It reads the descriptor and the footer for each confirmation. Reading all blocks again would cost 1.4 times the volume; corrupt blocks are still left to the parity and the scrub |
+| A retired replica seemed not to repair a stripe, although a test showed that it does | The one file that stayed unreadable had been saved 4 ms before its server crashed, so that copy had no commit mark | The digest in the stripe's header proves it too. If the header is in the lost block, nothing tells the copy from a failed upload's, and it stays unused |
+| A restart of all servers started re-encodings, and could return converting volumes to replicas | Each server reported its shards as missing until it had read their descriptors, so every stripe seemed lost | It reports nothing until then |
+| A popular volume of 1 GiB had not returned to replicas after five minutes, and the rebuild of one of its shards took three, at a load average near 300 | Three copies open 16 files each, all in one shard, and queued for its repair rate. Their calls are hedged to the other index replicas, which read that shard too, and time out after 5 s. Our first guess, that each part was charged twice, was true, but its fix did not end the stall | As between full replicas, a copy is charged only at its target |
+| With a short `--encode-after`, a popular volume would be encoded as soon as it had returned to replicas | New replicas report no reads in their first hour | Its age starts so that it stays for three hours |
+| The first prediction of a rebalance had 14 moves, and the run 22 | We blamed the prediction. The run was wrong: while the new disk was at its job limit, shards went to disks near the mean, and later on from there | A target must end nearer to the mean |
+
+## Memory
+
+Passes over a stripe held up to 830 MiB that no limit counted, beside a smallest default limit of 128 MiB.
+
+| Option | Result |
+|---|---|
+| One semaphore for all passes, with batches of 256 rows | One verification needs 287 MiB, so it fits no small limit. A rebuild would wait a quarter of an hour for an encoding. Not built |
+| A third part of the limit, beside uploads and reads | Clusters without stripes would lose it. Not built |
+| **Each kind of pass has a part of the uploads' memory, and halves its batch until that fits** | Full batches from a limit of 6 GiB. With 128 MiB, a pass reads 32 to 128 KiB of each shard at a time |

@@ -41,7 +41,15 @@ A request then received and saved in turn, and computed an MD5 that only S3 need
 and the gateway's CPU time fell by a third (load average about 80; the two changes were not timed apart). `/submit` took 0.8 to 1.4 s. The final copy still writes every byte again.
 With `memory-limit` 64 MiB, 100 clients at 400 KB/s got three 503s. 400 clients got 1,700 and all finished, with 3% of the bytes repeated and a peak RSS of 229 MiB.
 A later run peaked at 207 MiB. The budget held at 48 MiB, and a heap profile showed no leak: 33 MiB were live beside the ballast, partly the Go client's copies of parts of exactly 256 KiB, which go in frames.
-The collector lets as much garbage accumulate as the live heap and `gc-headroom` together. Nothing was changed; sending such parts over HTTP, without the copies, is untried.
+The collector lets as much garbage accumulate as the live heap and `gc-headroom` together.
+
+That profile had missed the worst moment. When memory is short, every request ends its part at once, and another profile had 88 MiB of such copies beside the 48 MiB of parts.
+Copies now count, and may take an eighth of the budget. A part waits for its turn, since a refusal would discard received bytes, and its save is what frees memory.
+Peak RSS in MiB for 400 clients, alternating, at a load average of about 200: 291, 367 and 301 before; 193, 184 and 187 after. The same clients at `/submit` gave 173 in one run.
+Failed attempts rose from 1,298, 1,867 and 1,223 to 1,541, 2,702 and 2,153. Rejected: reserving the copies for the whole request, which would admit a third as many slow clients.
+
+Those runs had 6 cores. With 32, two runs reached 217 and 220 MiB. The heap then held 33 MiB of the 16 and 64 KiB buffers from which first segments grow, idle and no longer counted.
+A long part now starts with its whole segment, outside the heap, and in the share of streams: 180, 168 and 178 MiB, against 261, 274 and 407 without either change (load average 120 to 490).
 
 ## Other decisions
 

@@ -79,7 +79,42 @@ Failed uploads are of about 4.3 million, without the one or two application host
 
 ## What remains
 
-- A gateway calls each of 2,000 servers about once a second, so every slow upload looks like a silent node, and is hedged outside the budget. A hedge cannot help an upload that waits for its commit.
 - The returning servers repair at once, and their `LookupFiles` calls wait for all reported slots.
 - A metadata node receives about five packets for each call. Acknowledgments explain two; the rest was not traced.
 - A node applies a backlog only about four times as fast as it grew.
+
+## The questions for release 0.4.0
+
+1. Does the release hold the customer's peak on 600 servers in three zones, 40,000 uploads/s beside 100,000 reads/s, through the faults of a node, a rack and a zone? The last such runs predate zones and erasure coding.
+   That needs 60 volume hosts with 10 servers each, so that two zones can carry the load, and 40 application hosts.
+2. Does the collapse after a zone's restart end if a gateway's hedges leave the budget only for a server that misses a ping? It appears only beyond 2,000 servers.
+
+### Hedges only after a missed ping: no gain
+
+A gateway calls each of 2,000 servers about once a second, so every slow upload looks like a silent node, and is hedged outside the budget. With the change, a server that was idle before the call had to miss a ping first.
+2,160 servers took 60,000 uploads/s and 70,000 reads/s from 40 hosts, each with both gateways. In each run, one zone was cut off for 12 s, and another lost power for 12 s.
+
+| Failed uploads of 3.7 million, in alternating runs | Before | With the ping |
+|---|---|---|
+| In all, at all hosts | 96,045, 173,953, 8,260 | 67,617, 231,687, 284,267 |
+| While the zone was cut off | 30,524, 6,714, 565 | 0, 257, 0 |
+| In the 13 s after it returned | 20,505, 29,606, 6,348 | 33,348, 96,019, 22,327 |
+| While the other zone had no power | 8,744, 333, 0 | 9,735, 486, 147,274 |
+| In the 16 s after its restart | 25,505, 136,576, 1,347 | 23,204, 134,909, 113,190 |
+
+It helped during a partition, and was worse after it and in total, so it was removed. No answer was wrong. The hosts that failed most had lost up to 250 of their 430 CPU seconds to steal time, and the runs differ more than the builds do.
+The earlier single run with 1,140 failures was a good one, not a typical one.
+
+A first attempt at this series was wasted: its reports exceeded the size that could be collected, and the cluster was released before anyone had looked.
+
+### 600 servers
+
+Two runs of 300 s, on different hosts, each with three rounds of faults: a metadata node pauses, one loses power, a rack is cut off, a zone is cut off, and a zone loses power. [Performance](../docs/performance.md) has the method.
+
+| Build | Failed of 12 million uploads; of 30 million reads | Upload p50, p99, longest | Worst one-second p99.9 without a fault; in the zone faults |
+|---|---|---|---|
+| `4bc2b7e8`, with the ping before a hedge | 0; 0 | 46 ms, 349 ms, 1.97 s | 381 to 537 ms; 472 to 1,541 ms |
+| `565306fd`, the release | 16,340; 22,187 | 55 ms, 476 ms, failed | 228 to 1,278 ms; 437 ms to failed |
+
+In the second, 16,292 of the failed uploads and all failed reads were at two of the 40 application hosts, which had 49 and 57% of their CPU time stolen. The median host lost 17%.
+Those two failed only in zone faults, so a fault does raise a gateway's work. One run of each build cannot say whether the ping or the hosts made the difference.

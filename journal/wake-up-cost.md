@@ -35,3 +35,18 @@ two peers ([log-speed.md](log-speed.md)). Accepts still go to all four: a commit
 Stack growth was 6% of the servers' CPU in a profile of the fault check. Growing each request's stack to 16 KiB before its first call
 gained nothing in three alternating runs of 3 s through the Go client: reads cost 42, 43 and 47 µs before and 44, 48 and 44 after, and
 deletes 81, 84 and 73 against 81, 83 and 80. It was not kept.
+
+## Threads that follow the load
+
+At 2,500 uploads/s, a gateway with one thread took half the CPU of one with eight. [An experiment](../experiments/adaptive-threads) adapts `GOMAXPROCS`: it halves after a second whose load would fill
+at most 60% of half the threads, and returns in full after 20 ms at 85%. A gateway on eight cores of an otherwise idle machine, in alternating runs of 4 s:
+
+| | Eight threads | Adaptive |
+|---|---|---|
+| 2,500 uploads/s of 4 KiB: CPU for each, µs | 363, 423, 352 | 303, 291, 168 |
+| ... p99, ms | 3.7, 10.4, 3.4 | 9.8, 5.3, 3.2 |
+| 60 photos/s, one run: CPU for each, ms | 3.2 | 2.7 |
+| ... p99, ms | 27 | 42 |
+
+The goal of 180 µs was met in one run of three. The likely cause in the others is a burst that restored all threads, after which the count needs 3 s to fall to one; the count was not recorded.
+With few threads, small requests and photos wait behind each photo's checksum and encryption. A gain of at most half a core on an application host does not pay for a longer tail of the main job, so it is not in the product.

@@ -19,6 +19,10 @@ bench-s3: ## Measure the rate of S3 requests, and their CPU time by role (60 GB 
 bench-s3-faults: ## Measure the latency of 40,000 PUTs/s while a node of each role is paused, killed or partitioned (needs root and nft)
 	SMALTI_TEST_PRIVILEGED=1 $(S3_LOAD) -bench Faults
 
+.PHONY: bench-s3-overload
+bench-s3-overload: ## Send small PUTs at 70, 150, 200 and again 70% of their peak rate (20 GB in TMPDIR)
+	$(S3_LOAD) -bench Overload -workers 2048
+
 .PHONY: compare-s3
 compare-s3: ## Run bench-s3 beside MinIO, Garage and SeaweedFS (needs root, minio, garage, weed and etcd)
 	SMALTI_TEST_PRIVILEGED=1 $(S3_LOAD) -bench 'Smalti|MinIO|Garage|SeaweedFS'

@@ -15,4 +15,4 @@ simulate-system-day: ## Simulate 24 hours of faults in the cluster of SEED
 
 .PHONY: simulate-system-mutations
 simulate-system-mutations: ## Reintroduce 20 fixed bugs, and report the first seed that finds each; fail if over 5 are missed
-	$(SIMULATE_SYSTEM) -run 'TestMutations$$' -mutation-seeds 1000 -max-missed-bugs 5 $(SIMULATION_FLAGS)
+	$(SIMULATE_SYSTEM) -run 'TestMutations$$' -rounds 1 -mutation-seeds 4000 -max-missed-bugs 5 $(SIMULATION_FLAGS)

@@ -1,6 +1,6 @@
 .PHONY: test-tus
-test-tus: ## Interrupt a tus upload of 500 MB three times, and wait until no part is left (4 GB in TMPDIR)
-	go test -count=1 -v ./test/tus -video-size 500000000 -wait-for-collection
+test-tus: ## Interrupt a tus upload of 500 MB three times, wait until no part is left, and fill a gateway's memory limit (8 GB in TMPDIR)
+	go test -count=1 -v ./test/tus -video-size 500000000 -wait-for-collection -slow-clients
 
 .PHONY: fuzz-tus
 fuzz-tus: ## Fuzz the parser of a tus creation, for FUZZ_TIME

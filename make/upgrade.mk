@@ -14,3 +14,7 @@ bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti bin/releases/0.3.0/smalti ## Upgrade a cluster of each earlier release, and roll it back (needs git)
 	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRollback|TestEarlyRelease|TestRestoreWith|ReturnedToRelease030' ./test/upgrade ./test/imports
 	go test -count=1 ./test/fencing -run TestMigrationOutlastsAPowerLossAtEachSync -migration-sync-stride=1
+
+.PHONY: release-archive
+release-archive: ## Store a cluster with every format of the working tree as this release's archive in test/upgrade/testdata
+	go test -count=1 ./test/upgrade -run TestWriteArchive -archive testdata/$(VERSION).tar.gz

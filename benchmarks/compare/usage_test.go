@@ -13,7 +13,7 @@ func TestUsageOfAnEndedServerIsAnError(t *testing.T) {
 	_, err := target.getUsage()
 	require.NoError(t, err)
 
-	ended := exec.Command("true")
+	ended := exec.Command("/bin/sh", "-c", "exit")
 	require.NoError(t, ended.Run())
 	target.serverIDs = append(target.serverIDs, ended.Process.Pid)
 	_, err = target.getUsage()

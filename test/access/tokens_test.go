@@ -29,6 +29,7 @@ func TestNamedTokens(t *testing.T) {
 	checkLimitsInHTTP(s, limited)
 	checkLimitsInFrames(s, limited)
 	checkLimitedGateway(s, limited)
+	checkLimitsOnImportedIDs(s, limited)
 	checkInvalidCommands(s)
 	checkRevocationAndRebuild(s, limited)
 }

@@ -38,18 +38,24 @@ func DeployInSubnet(t testing.TB, binary string, racks []string, subnet int) *Cl
 // DeployOnFreePorts is Deploy with every node on 127.0.0.1, which needs no namespace.
 func DeployOnFreePorts(t testing.TB, racks []string) *Cluster {
 	t.Helper()
-	return deployOnFreePorts(t, racks, 0)
+	return DeployBinary(t, BuildBinary(t), racks)
+}
+
+// DeployBinary is DeployOnFreePorts with another binary, such as that of an earlier release.
+func DeployBinary(t testing.TB, binary string, racks []string) *Cluster {
+	t.Helper()
+	return deployOnFreePorts(t, binary, racks, 0)
 }
 
 // DeployWithIndex is DeployOnFreePorts with three index nodes.
 func DeployWithIndex(t testing.TB, racks []string) *Cluster {
 	t.Helper()
-	return deployOnFreePorts(t, racks, 3)
+	return deployOnFreePorts(t, BuildBinary(t), racks, 3)
 }
 
-func deployOnFreePorts(t testing.TB, racks []string, indexNodeCount int) *Cluster {
+func deployOnFreePorts(t testing.TB, binary string, racks []string, indexNodeCount int) *Cluster {
 	port := ReservePorts(t, deployedMetadataNodeCount+len(racks)+indexNodeCount) - 1
-	return deploy(t, BuildBinary(t), racks, indexNodeCount, func(string, int) string {
+	return deploy(t, binary, racks, indexNodeCount, func(string, int) string {
 		port++
 		return formatLoopbackAddress(port)
 	})
@@ -83,6 +89,12 @@ func deploy(t testing.TB, binary string, racks []string, indexNodeCount int, all
 	}
 	c.loadCredentials()
 	return c
+}
+
+// AddIndexNode appends a stopped index node to a cluster from DeployBinary. "smalti init" has yet to write its config file.
+func (c *Cluster) AddIndexNode() {
+	address := formatLoopbackAddress(ReservePorts(c.t, 1))
+	c.IndexNodes = append(c.IndexNodes, c.newDeployedNode(BuildBinary(c.t), RoleIndex, len(c.IndexNodes), address))
 }
 
 func (c *Cluster) getSetupPath(elements ...string) string {

@@ -256,8 +256,18 @@ func (n *Node) getBackupDirectory() string {
 	return filepath.Join(n.cluster.Directory, n.Name()+".backup")
 }
 
-// copyDirectory uses cp because os.CopyFS loses modes and fills sparse files.
+// copyDirectory uses cp because os.CopyFS loses modes and fills sparse files. "command -p" finds it whatever PATH is.
 func (n *Node) copyDirectory(source, destination string) {
-	output, err := exec.Command("cp", "-Rp", source+"/.", destination).CombinedOutput()
+	output, err := exec.Command("/bin/sh", "-c", `command -p cp -Rp "$@"`, "sh", source+"/.", destination).CombinedOutput()
 	require.NoError(n.cluster.t, err, "%s", output)
+}
+
+// HasContent reports whether a file in the node's data directory contains text. The node may be running.
+func (n *Node) HasContent(text string) (isFound bool) {
+	require.NoError(n.cluster.t, filepath.WalkDir(n.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // Directories and removed files have none.
+		isFound = isFound || bytes.Contains(content, []byte(text))
+		return nil
+	}))
+	return isFound
 }

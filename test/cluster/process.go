@@ -20,7 +20,7 @@ type processGroup struct {
 func startProcessGroup(t testing.TB) *processGroup {
 	t.Helper()
 	// The kernel sends SIGHUP to an orphaned group that has a stopped member.
-	leader := exec.Command("sh", "-c", "trap '' HUP; read line; kill -s KILL 0")
+	leader := exec.Command("/bin/sh", "-c", "trap '' HUP; read line; kill -s KILL 0")
 	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := leader.StdinPipe()
 	require.NoError(t, err)

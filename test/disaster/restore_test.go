@@ -143,17 +143,13 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	s.saveFiles(50)
 
 	s.sealAndCompact(slices.Concat(earlier, lost))
-	source := s.VolumeServers[slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return hasContent(server, lost[0]) })]
+	source := s.VolumeServers[slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return server.HasContent(lost[0]) })]
 	s.RunCommand("admin", "move", volume, source.Address, "--immediate")
 	cluster.Restart(source)
 	s.waitUntilHealthy()
 	s.requireFiles()
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.recoverMetadata()
-}
-
-func hasContent(server *cluster.Node, content string) bool {
-	return exec.Command("grep", "-rqF", content, server.DataDirectory).Run() == nil
 }
 
 func TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost(t *testing.T) {

@@ -70,9 +70,13 @@ func drawSize(random *rand.Rand) int {
 }
 
 func startSite(t *testing.T, arguments ...string) *site {
-	s := &site{t: t, Cluster: cluster.Start(t, cluster.Options{
-		MetadataNodeCount: 3, VolumeServerCount: serverCount, VolumeSize: "2GiB", DiskSize: "64GiB", ExtraArguments: append(arguments, "--gateways=1"),
-	})}
+	return startSiteWith(t, cluster.Options{ExtraArguments: arguments})
+}
+
+func startSiteWith(t *testing.T, options cluster.Options) *site {
+	options.MetadataNodeCount, options.VolumeServerCount, options.VolumeSize, options.DiskSize = 3, serverCount, "2GiB", "64GiB"
+	options.ExtraArguments = append(options.ExtraArguments, "--gateways=1")
+	s := &site{t: t, Cluster: cluster.Start(t, options)}
 	s.emptyBytes = s.measureUsage()
 	s.fillVolume()
 	s.RunCommand("admin", "seal", fmt.Sprint(s.volume), "--immediate")

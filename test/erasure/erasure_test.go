@@ -12,14 +12,20 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-// corruptShard zeroes the first half of the only shard of server.
-func corruptShard(t *testing.T, server *cluster.Node) {
+// findShardFile returns the path of the only shard of server.
+func findShardFile(t *testing.T, server *cluster.Node) string {
 	paths, err := filepath.Glob(filepath.Join(server.DataDirectory, "*.shard"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
-	info, err := os.Stat(paths[0])
+	return paths[0]
+}
+
+// corruptShard zeroes the first half of the only shard of server.
+func corruptShard(t *testing.T, server *cluster.Node) {
+	path := findShardFile(t, server)
+	info, err := os.Stat(path)
 	require.NoError(t, err)
-	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.Write(make([]byte, info.Size()/2))
 	require.NoError(t, err)

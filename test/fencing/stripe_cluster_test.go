@@ -45,7 +45,11 @@ func simulateSealedVolume(t *testing.T, serverCount int, test func(v *sealedVolu
 }
 
 func simulateSealedVolumeWith(t *testing.T, serverCount int, editServerConfig func(*volumeserver.Config), test func(v *sealedVolume)) {
-	simulateWith(t, 1, slices.Repeat([]int{1}, serverCount), options{editMetadataConfig: enableEncoding, editServerConfig: editServerConfig}, func(c *cluster, _ []*server) {
+	simulateSealedVolumeWithOptions(t, serverCount, options{editMetadataConfig: enableEncoding, editServerConfig: editServerConfig}, test)
+}
+
+func simulateSealedVolumeWithOptions(t *testing.T, serverCount int, options options, test func(v *sealedVolume)) {
+	simulateWith(t, 1, slices.Repeat([]int{1}, serverCount), options, func(c *cluster, _ []*server) {
 		sizes := []int{100, 1, 40, shard.PayloadSize - 48, shard.PayloadSize, 3000, 70_000, 200, 150_000, 999, 50_000, 600_000}
 		v := &sealedVolume{cluster: c, ids: c.assignBatch(len(sizes)), contents: map[string]string{}}
 		for index, id := range v.ids {

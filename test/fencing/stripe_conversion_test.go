@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -70,7 +71,7 @@ func (v *sealedVolume) encodeFiles(volume *protocol.Volume, contents map[string]
 	for index := range outputs {
 		outputs[index] = new(bytes.Buffer)
 	}
-	layout, err := stripe.Encode(v.t.Context(), stripeclient.GetID(volume.PendingStripe), code, source, outputs)
+	layout, err := stripe.Encode(v.t.Context(), stripeclient.GetID(volume.PendingStripe), code, source, outputs, stripe.MaxBatchRowCount)
 	require.NoError(v.t, err)
 	encoded := encodedShards{layout: layout.ToDescriptor()}
 	for _, output := range outputs {
@@ -84,7 +85,8 @@ func (v *sealedVolume) writeShard(volume *protocol.Volume, encoded encodedShards
 	require.NoError(v.t, err)
 	descriptor, err := stripeclient.EncodeDescriptor(volume, 0, layout)
 	require.NoError(v.t, err)
-	writers, err := stripeclient.New(v.peers, nil).NewWriters(v.t.Context(), volume, layout.BlockCount())
+	budget := bufferpool.NewBudget(bufferpool.Unlimited)
+	writers, err := stripeclient.New(v.peers, stripeclient.Memory{Uploads: budget, Reads: budget}, nil).NewWriters(v.t.Context(), volume, layout.BlockCount(), time.Now())
 	require.NoError(v.t, err)
 	if _, err := writers[index].Write(encoded.blocks[index]); err != nil {
 		return err

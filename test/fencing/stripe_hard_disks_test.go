@@ -46,7 +46,7 @@ func simulateHardDisks(t *testing.T, photoCount int, test func(v hardDiskVolume)
 		editServerConfig: func(config *volumeserver.Config) {
 			disks[config.Address] = newHardDisk(config.FileSystem)
 			config.FileSystem, config.DiskCapacity = disks[config.Address], 1<<40
-			config.Maintenance.ScrubRate = 1
+			config.Maintenance.ScrubRate, config.MemoryLimit = 1, 16<<30 // A pass has its largest batches.
 		},
 	}, func(c *cluster, _ []*server) {
 		v := hardDiskVolume{&sealedVolume{cluster: c, ids: c.assignBatch(photoCount), contents: map[string]string{}}, disks}

@@ -108,7 +108,9 @@ func TestRebuildDuringAConversionKeepsItsDeletes(t *testing.T) {
 				plan := v.recoverAfterPowerLoss()
 				require.EqualValues(v.t, len(v.contents), plan.LiveFileCount)
 				v.requireStatusOrRedirect(http.StatusNotFound, v.ids[4]) // Any replica may be moving.
-				v.requireStatusOrRedirect(http.StatusOK, v.ids[0])
+				for _, id := range v.listLiveIDs() {
+					v.requireStatusOrRedirect(http.StatusOK, id)
+				}
 				v.waitUntilConverted()
 				v.requireFiles()
 			})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func runOnTwelveDisks(t *testing.T, name string, prepare, test func(*twelveDiskF
 		for _, load := range []string{"idle", "loaded"} {
 			t.Run(fmt.Sprintf("%s/%s/%s", name, fileSystem, load), func(t *testing.T) {
 				t.Parallel()
-				f := startTwelveDiskFixture(t, fileSystem)
+				f := startTwelveDiskFixture(t, fileSystem, replicatingServerCount)
 				disk, files := f.chooseFullestDisk()
 				if prepare != nil {
 					prepare(f, disk)
@@ -76,34 +77,36 @@ func (f *twelveDiskFixture) requireIsolation(disk *cluster.Disk, expected protoc
 	f.requireReplicasUnmoved(replicas, diskID)
 }
 
+var diskFaults = []struct {
+	name     string
+	expected protocol.DiskHealth
+	inject   func(*twelveDiskFixture, *cluster.Disk) (repair func())
+}{
+	{"shutdown", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
+		disk.ShutDown()
+		return disk.Remount
+	}},
+	{"hung writes", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() { return disk.Stall(time.Hour) }},
+	{"hung reads", metadata.DiskFailed, func(f *twelveDiskFixture, disk *cluster.Disk) func() {
+		disk.Sync()
+		evictFiles(f.t, &cluster.Node{DataDirectory: disk.Directory})
+		return disk.Throttle(map[cluster.DiskLimit]int{cluster.ReadBytes: 1})
+	}},
+	{"slow", metadata.DiskSlow, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
+		return disk.Throttle(map[cluster.DiskLimit]int{cluster.WriteOperations: 20, cluster.WriteBytes: 10 << 20})
+	}},
+	{"unmounted", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
+		disk.Detach()
+		return disk.Replace
+	}},
+	{"removed", metadata.DiskFailed, func(f *twelveDiskFixture, disk *cluster.Disk) func() {
+		f.waitUntil("the directory is removed", func() bool { return os.RemoveAll(disk.Directory) == nil })
+		return disk.Replace
+	}},
+}
+
 func TestDiskFaultIsIsolated(t *testing.T) {
-	for _, fault := range []struct {
-		name     string
-		expected protocol.DiskHealth
-		inject   func(*twelveDiskFixture, *cluster.Disk) (repair func())
-	}{
-		{"shutdown", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
-			disk.ShutDown()
-			return disk.Remount
-		}},
-		{"hung writes", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() { return disk.Stall(time.Hour) }},
-		{"hung reads", metadata.DiskFailed, func(f *twelveDiskFixture, disk *cluster.Disk) func() {
-			disk.Sync()
-			evictFiles(f.t, &cluster.Node{DataDirectory: disk.Directory})
-			return disk.Throttle(map[cluster.DiskLimit]int{cluster.ReadBytes: 1})
-		}},
-		{"slow", metadata.DiskSlow, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
-			return disk.Throttle(map[cluster.DiskLimit]int{cluster.WriteOperations: 20, cluster.WriteBytes: 10 << 20})
-		}},
-		{"unmounted", metadata.DiskFailed, func(_ *twelveDiskFixture, disk *cluster.Disk) func() {
-			disk.Detach()
-			return disk.Replace
-		}},
-		{"removed", metadata.DiskFailed, func(f *twelveDiskFixture, disk *cluster.Disk) func() {
-			f.waitUntil("the directory is removed", func() bool { return os.RemoveAll(disk.Directory) == nil })
-			return disk.Replace
-		}},
-	} {
+	for _, fault := range diskFaults {
 		runOnTwelveDisks(t, fault.name, nil, func(f *twelveDiskFixture, disk *cluster.Disk) {
 			repair := fault.inject(f, disk)
 			f.requireIsolation(disk, fault.expected)
@@ -126,6 +129,52 @@ func TestDiskFaultIsIsolated(t *testing.T) {
 		f.waitForHealth(disk, metadata.DiskHealthy)
 		f.waitUntilHealthy()
 	})
+}
+
+// chooseShardDisk encodes the sealed volumes, and returns a disk of the server with a data shard, and the volume of that shard.
+func (f *twelveDiskFixture) chooseShardDisk() (*cluster.Disk, string) {
+	// A server without a data shard gets one with a later volume.
+	for range 10 {
+		f.sealAllVolumes()
+		for volume := range groupByVolume(f.files, nil) {
+			stripe := f.waitForVolume(volume, "has only index replicas", isFullyEncoded).Stripe
+			for _, disk := range f.server.Disks {
+				if slices.ContainsFunc(stripe.Shards[:stripe.DataCount], isOnDisk(f.describeDisk(disk).Id)) {
+					return disk, volume
+				}
+			}
+		}
+		f.waitUntilHealthy()
+		f.files = append(f.files, f.upload(100, 20_000)...)
+	}
+	require.FailNow(f.t, "the server has no data shard")
+	return nil, ""
+}
+
+func isOnDisk(diskID uint64) func(*protocol.ShardDetail) bool {
+	return func(shard *protocol.ShardDetail) bool { return shard.Disk == diskID }
+}
+
+func TestDiskFaultUnderAShardFailsNoRead(t *testing.T) {
+	for _, fault := range diskFaults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			f := startTwelveDiskFixture(t, cluster.Ext4, encodingServerCount, "--encode-after=1s")
+			disk, volume := f.chooseShardDisk()
+			diskID := f.describeDisk(disk).Id
+			f.waitUntilHealthy()
+			defer f.startLoad(groupByVolume(f.files, nil)[volume].live)()
+			repair := fault.inject(f, disk)
+			f.waitForHealth(disk, fault.expected)
+			f.waitForVolume(volume, "has all its shards on other disks", func(detail *protocol.VolumeDetail) bool {
+				return detail.TolerableFailureCount >= int32(detail.Stripe.ParityCount) && !slices.ContainsFunc(detail.Stripe.Shards, isOnDisk(diskID))
+			})
+			repair()
+			f.waitForHealth(disk, metadata.DiskHealthy)
+			f.waitUntilHealthy()
+			require.NoError(t, runConcurrently(f.files, f.readFromServer))
+		})
+	}
 }
 
 func TestDiskFaultThatPassesMovesNoData(t *testing.T) {
@@ -168,7 +217,7 @@ func TestDiskFaultThatPassesMovesNoData(t *testing.T) {
 	}
 	t.Run("no file descriptors", func(t *testing.T) {
 		t.Parallel()
-		f := startTwelveDiskFixture(t, cluster.Ext4)
+		f := startTwelveDiskFixture(t, cluster.Ext4, replicatingServerCount)
 		var limit unix.Rlimit
 		require.NoError(t, unix.Prlimit(f.server.PID, unix.RLIMIT_NOFILE, nil, &limit))
 		require.NoError(t, unix.Prlimit(f.server.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: limit.Max}, nil))

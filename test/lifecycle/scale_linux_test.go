@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
+
+// memoryLimits are the bytes of a volume server for each stored file, from docs/capacity.md.
+type memoryLimits struct{ liveHeap, resident float64 }
 
 func evictFiles(t testing.TB, node *cluster.Node) {
 	t.Helper()
@@ -33,6 +37,22 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 	if !isFullSize() {
 		t.Skip("needs SMALTI_TEST_FULL_SIZE=1")
 	}
+	t.Run("crash after the seals", func(t *testing.T) { requireMemoryPerFile(t, memoryLimits{4, 4}, (*fixture).waitForSeals) })
+	// A server that crashes keeps the commit marks of its unsealed volumes.
+	t.Run("crash before the seals", func(t *testing.T) { requireMemoryPerFile(t, memoryLimits{4 + 5, 4 + 20}, func(*fixture) {}) })
+}
+
+// waitForSeals waits until every full volume is sealed and verified, so that its replicas have no commit marks.
+func (f *fixture) waitForSeals() {
+	cluster.WaitUntil(f.t, 5*time.Minute, "the full volumes are sealed", func() bool {
+		time.Sleep(time.Second)
+		return !bytes.Contains(f.RunCommand("admin", "volumes"), []byte("draining"))
+	})
+	f.waitUntil("the replicas are verified", func() bool { return f.NewCommand("status", "--check").Run() == nil })
+	time.Sleep(15 * time.Second) // No status shows when the catalog has stored the verifications.
+}
+
+func requireMemoryPerFile(t *testing.T, limits memoryLimits, prepareCrash func(*fixture)) {
 	// A file takes 100 bytes with its header and index entry, so 7,000 fill a volume.
 	f := startFixture(t, cluster.Options{VolumeSize: "700KB", DiskSize: "4GiB"})
 	node := f.VolumeServers[0]
@@ -49,6 +69,7 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 		}
 		t.Logf("%.0f files in %d volumes: %d MiB resident after the load; a metadata node has %d MiB", fileCount, len(listFiles(node, "*.data")),
 			node.GetMemoryBytes("VmRSS")>>20, f.MetadataNodes[0].GetMemoryBytes("VmRSS")>>20)
+		prepareCrash(f)
 		for _, stop := range []struct {
 			signal string
 			send   func(...*cluster.Node)
@@ -79,6 +100,6 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 	addedCount := fileCounts[1] - fileCounts[0]
 	heapPerFile, residentPerFile := (heapBytes[1]-heapBytes[0])/addedCount, (residentBytes[1]-residentBytes[0])/addedCount
 	t.Logf("per file, the live heap grows by %.2f bytes and resident memory by %.2f", heapPerFile, residentPerFile)
-	require.Less(t, heapPerFile, 4.0)
-	require.Less(t, residentPerFile, 4.0)
+	require.Less(t, heapPerFile, limits.liveHeap)
+	require.Less(t, residentPerFile, limits.resident)
 }

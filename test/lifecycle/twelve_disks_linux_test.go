@@ -26,7 +26,10 @@ import (
 // diskGracePeriod is the repair grace period of a twelveDiskFixture.
 const diskGracePeriod = 50 * time.Second
 
-// twelveDiskFixture is a cluster of four volume servers, the first of which has twelve file systems.
+// replicatingServerCount leaves one spare server for a volume's replicas.
+const replicatingServerCount = 4
+
+// twelveDiskFixture is a cluster whose first volume server has twelve file systems.
 type twelveDiskFixture struct {
 	*fixture
 	server *cluster.Node
@@ -34,10 +37,10 @@ type twelveDiskFixture struct {
 	files  []file
 }
 
-func startTwelveDiskFixture(t *testing.T, fileSystem cluster.FileSystem) *twelveDiskFixture {
+func startTwelveDiskFixture(t *testing.T, fileSystem cluster.FileSystem, serverCount int, arguments ...string) *twelveDiskFixture {
 	cluster.RequireNamespaces(t)
 	f := &twelveDiskFixture{fixture: startFixture(t, cluster.Options{
-		VolumeServerCount: 4, VolumeSize: "16MiB",
+		VolumeServerCount: serverCount, VolumeSize: "16MiB", ExtraArguments: arguments,
 		Environment: []string{"SMALTI_REPAIR_GRACE_PERIOD=" + diskGracePeriod.String(), "SMALTI_READ_CACHE_SIZE=0"},
 	})}
 	pool := rpc.NewPool(rpc.Dialer{})

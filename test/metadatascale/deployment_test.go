@@ -34,6 +34,7 @@ const (
 
 type size struct {
 	serverCount, volumeCount, filesPerVolume uint32
+	hasStripes                               bool
 }
 
 func (s size) getVolumeBytes() uint64 { return uint64(s.filesPerVolume) * bytesPerFile }

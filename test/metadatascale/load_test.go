@@ -39,9 +39,10 @@ const (
 // log. It runs the production log and state machine, but proposes 64 files per
 // word where uploads propose one, so that billions take a minute instead of a day.
 type loader struct {
-	size  size
-	logs  []*replog.Log
-	state *metadata.State // of the first node
+	size        size
+	logs        []*replog.Log
+	state       *metadata.State // of the first node
+	stripeCount uint32
 }
 
 // unreadState has no conflict keys: nothing reads during the load, and the keys
@@ -53,7 +54,7 @@ func (unreadState) AppendConflictKeys(keys []uint64, _ []byte) []uint64 { return
 // loadOrCopy is load, but keeps the result in -cache-directory, and copies it from there in later runs.
 func loadOrCopy(t *testing.T, nodes []*cluster.Node, size size) {
 	defer syscall.Sync() // Writeback of the copies would otherwise start during the measurement.
-	cached := filepath.Join(*cacheDirectory, fmt.Sprintf("%d-%d-%d", size.serverCount, size.volumeCount, size.filesPerVolume))
+	cached := filepath.Join(*cacheDirectory, fmt.Sprintf("%d-%d-%d-%t", size.serverCount, size.volumeCount, size.filesPerVolume, size.hasStripes))
 	if _, err := os.Stat(cached); *cacheDirectory != "" && err == nil {
 		for _, node := range nodes {
 			node.WipeDisk()
@@ -110,6 +111,9 @@ func load(t *testing.T, nodes []*cluster.Node, size size) {
 	}
 	require.NoError(t, l.run(ctx))
 	require.EqualValues(t, size.volumeCount, l.state.Totals().VolumeCounts[metadata.Sealed])
+	for id := uint32(1); id <= size.volumeCount; id++ {
+		require.Equal(t, size.isEncoded(id), l.state.Volume(id).CountIndexReplicas() == replicaset.VoterCount, "volume %d", id)
+	}
 }
 
 // propose repeats a command until it is acknowledged. All of the loader's
@@ -166,6 +170,11 @@ func (l *loader) run(ctx context.Context) error {
 		}
 		if err := l.apply(ctx, false, complete); err != nil {
 			return err
+		}
+		if l.size.hasStripes {
+			if err := l.encodeVolumes(ctx, first, end); err != nil {
+				return err
+			}
 		}
 	}
 	// A snapshot takes the bulk commands out of the log before real nodes replay it.

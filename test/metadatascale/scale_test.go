@@ -27,6 +27,7 @@ var (
 	serverCount    = flag.Uint("servers", 30, "number of simulated volume servers, a multiple of 10")
 	volumeCount    = flag.Uint("volumes", 1000, "number of loaded volumes")
 	filesPerVolume = flag.Uint("files-per-volume", 13_334, "number of loaded files in each volume")
+	hasStripes     = flag.Bool("stripes", false, "encode nine in ten loaded volumes")
 	assignRate     = flag.Int("assign-rate", 200, "assign calls per second")
 	idsPerAssign   = flag.Uint("ids-per-assign", 1, "ids in each assign call and in its commit")
 	namesRack      = flag.Bool("rack", false, "constrain each assign to a random rack")
@@ -62,7 +63,7 @@ func TestMain(m *testing.M) {
 }
 
 func getConfiguredSize() size {
-	return size{uint32(*serverCount), uint32(*volumeCount), uint32(*filesPerVolume)}
+	return size{uint32(*serverCount), uint32(*volumeCount), uint32(*filesPerVolume), *hasStripes}
 }
 
 func TestMetadataAtScale(t *testing.T) {

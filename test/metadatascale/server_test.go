@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/test/metadataload"
@@ -50,6 +51,7 @@ type simulatedServer struct {
 	unreported   []uint32
 	unchecked    []uint32
 	wasDeferred  bool
+	shardReport  *protocol.ShardReport
 	// hasWrongDigest makes the metadata nodes ask for a full report.
 	hasWrongDigest bool
 }
@@ -136,6 +138,11 @@ func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) error 
 			return err
 		}
 	}
+	if s.size.hasStripes && s.shardReport == nil {
+		if err := s.listShardGroups(ctx, group); err != nil {
+			return err
+		}
+	}
 	return s.sendHeartbeat(ctx, group)
 }
 
@@ -187,7 +194,7 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 	s.sequence++
 	request := &protocol.HeartbeatRequest{
 		Server: s.id, Registration: s.registration.Registration, Sequence: s.sequence,
-		Disks: s.identity.Disks, Cursor: s.cursor, ReplicaDigest: s.digest,
+		Disks: s.identity.Disks, Cursor: s.cursor, ReplicaDigest: s.digest, ShardReport: s.shardReport,
 	}
 	if s.hasWrongDigest {
 		request.ReplicaDigest++
@@ -196,6 +203,9 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 		status := &protocol.ReplicaStatus{Volume: volume, Replica: s.replicas[volume], RestartCount: s.restartCount}
 		if volume <= s.size.volumeCount {
 			status.SizeBytes, status.FileCount = s.size.getVolumeBytes(), s.size.filesPerVolume/4*3
+		}
+		if s.size.isEncoded(volume) {
+			status.SizeBytes, status.StripeNumber = indexReplicaBytes, 1
 		}
 		request.Replicas = append(request.Replicas, status)
 	}
@@ -221,7 +231,11 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 func (s *simulatedServer) checkReplicas(ctx context.Context, group *rpc.Group, volumes []uint32) {
 	limiter := rate.NewLimiter(rate.Limit(*checkRate), 1)
 	for len(volumes) > 0 && limiter.Wait(ctx) == nil {
-		if _, err := call(ctx, group, protocol.GetFileStates, &protocol.GetFileStatesRequest{Volume: volumes[0], Replica: 1}); err == nil {
+		request := &protocol.GetFileStatesRequest{Volume: volumes[0], Replica: 1}
+		if s.size.isEncoded(request.Volume) {
+			request.Replica += replicaset.VoterCount
+		}
+		if _, err := call(ctx, group, protocol.GetFileStates, request); err == nil {
 			volumes = volumes[1:]
 		}
 	}

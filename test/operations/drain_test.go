@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +41,16 @@ func TestDrainIsDoneOnlyOnceTheServerStoresNoFile(t *testing.T) {
 		return err == nil
 	})
 	require.Contains(t, string(output), "Wipe or destroy")
+
+	require.Contains(t, string(c.RunCommand("status")), "1 disk removed, see smalti admin confirm-wiped")
+	listing := strings.Fields(string(c.RunCommand("admin", "confirm-wiped")))
+	require.Equal(t, server.Address, listing[len(listing)-1])
+	disk := listing[len(listing)-2]
+	for _, invalid := range []string{"/mnt/disk1", "0123456789abcdef"} {
+		output, err := c.NewCommand("admin", "confirm-wiped", disk, invalid).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), invalid)
+	}
+	require.Contains(t, string(c.RunCommand("admin", "confirm-wiped", "0x"+strings.ToUpper(disk))), "No removed disk")
+	cluster.WaitUntil(t, time.Minute, "the status reports an erasure", func() bool { return strings.Contains(string(c.RunCommand("status")), "erased up to") })
 }

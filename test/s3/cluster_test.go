@@ -40,8 +40,8 @@ func newGatewayClient(t *testing.T, c *cluster.Cluster, index int) *gatewayClien
 	return &gatewayClient{s3client.Client{Endpoint: "http://" + c.Gateways[index].S3Address, AccessKey: c.S3AccessKey, SecretKey: c.S3SecretKey}, t}
 }
 
-func (g *gatewayClient) expectStatus(status int, method, target string, body []byte) []byte {
-	response, err := g.SendRequest(g.t.Context(), method, target, body)
+func (g *gatewayClient) expectStatus(status int, method, target string, body []byte, headers ...string) []byte {
+	response, err := g.SendRequest(g.t.Context(), method, target, body, headers...)
 	if !assert.NoError(g.t, err) {
 		return nil
 	}
@@ -58,6 +58,7 @@ func (h hookReader) Read([]byte) (int, error) {
 }
 
 func TestGateways(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	newGatewayClient(t, c, 0).expectStatus(http.StatusOK, http.MethodPut, "/photos", nil)
 	t.Run("the operator's commands take effect at once", func(t *testing.T) { checkAccessChanges(t, c) })

@@ -80,10 +80,15 @@ func (s *store) measureRequests(b *testing.B, workerCount int, minCount uint64, 
 	count = startedCount.Load()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(count)/time.Since(startTime).Seconds(), "requests/s")
-	for role, seconds := range s.readCPUSeconds(b) {
-		b.ReportMetric((seconds-startSeconds[role])*1e6/float64(count), role+"-µs")
-	}
+	s.reportCPUTimes(b, startSeconds, float64(count))
 	return count
+}
+
+// reportCPUTimes reports the time of each role since startSeconds, for one of requestCount requests.
+func (s *store) reportCPUTimes(b *testing.B, startSeconds map[string]float64, requestCount float64) {
+	for role, seconds := range s.readCPUSeconds(b) {
+		b.ReportMetric((seconds-startSeconds[role])*1e6/requestCount, role+"-µs")
+	}
 }
 
 // runRequests reports the rate of each kind of request, and the CPU time that each role spends on one.

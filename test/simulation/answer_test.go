@@ -93,7 +93,7 @@ func (s *simulation) recordAnswer(a *answer) *answer {
 	}
 	switch {
 	case a.reportsPresence() && a.content != nil && f.savedContent == nil:
-		f.savedContent, f.savedRound = a.content, s.round
+		f.savedContent, f.savedRound, f.savedTime = a.content, s.round, time.Now()
 	case a.reportsAbsence() && a.before.savedContent != nil:
 		f.vanishedRound = s.round
 	}

@@ -44,7 +44,7 @@ const (
 
 func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
 	// These values are those of the real machine.
-	return harness.BuildDeterministic(t, append(mutations,
+	return harness.BuildDeterministic(t, append(slices.Concat(mutations, namedTokenEdits),
 		overlay.Edit{Path: "seaweed/format/identity.go", Original: "status.Ino, status.Ctim.Nano()", Replacement: "1, status.Size"},
 		overlay.Edit{Path: "seaweed/importer/importer.go", Original: "os.Getpid()", Replacement: "1"},
 		overlay.Edit{Path: "net/admission/saturation.go", Original: "metrics.Read(sample)", Replacement: "if true { return 0 }"},

@@ -12,6 +12,7 @@ import (
 
 // While a server is down, perhaps until it is replaced, all other copies of some files become corrupt. Its return must restore them.
 var _ = register(&faults, newLastingFault("lasting outage of the last intact copy", func(s *simulation, target *machine) func() {
+	markedBefore := time.Now().Add(-time.Second) // The commit marks of later files may be unsynced.
 	restart := s.crashMachines(vfs.DropUnsynced, target)
 	volumes, _ := s.listVolumes()
 	hasReplica := map[uint32]bool{}
@@ -27,12 +28,25 @@ var _ = register(&faults, newLastingFault("lasting outage of the last intact cop
 		s.sleepUpTo(3 * time.Minute)
 		restorePower := s.cutPower(s.listOtherServers(target)...)
 		copies := s.scanDisks()
-		files := drawSubset(s, filterElements(s.listLiveFiles(), func(f *file) bool {
-			// Damage to each shard with a part of the file could exceed the code's parity; see docs/known-issues.md.
-			isEncoded := slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool { return path.Ext(c.path) == ".shard" })
-			return !isEncoded && hasReplica[f.volume] && slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool {
+		hasCopy := func(f *file) bool {
+			return hasReplica[f.volume] && slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool {
 				return c.server == target && c.getVolumeID() == f.volume && c.hasWholeContent(f.savedContent)
 			})
+		}
+		// A corrupt block of a stripe takes other files with it, and each needs a copy with a commit mark; see docs/known-issues.md.
+		lacksMarkedCopy := map[uint32]bool{}
+		for _, f := range s.files {
+			if !f.isDeleted && (f.savedContent == nil && len(f.contents) > 0 || f.savedContent != nil && (!hasCopy(f) || f.savedTime.After(markedBefore))) {
+				lacksMarkedCopy[f.volume] = true
+			}
+		}
+		files := drawSubset(s, filterElements(s.listLiveFiles(), func(f *file) bool {
+			isEncoded := slices.ContainsFunc(copies[f.savedContent.serial], func(c storedCopy) bool { return path.Ext(c.path) == ".shard" })
+			if isEncoded && hasCopy(f) && !lacksMarkedCopy[f.volume] {
+				s.logf("%s is encoded, and %s has a full replica", f.id, target)
+				s.monitor.addCount("encoded files whose last intact copy is a full replica")
+			}
+			return hasCopy(f) && (!isEncoded || !lacksMarkedCopy[f.volume])
 		}), 5)
 		for _, f := range files {
 			for _, stored := range filterElements(copies[f.savedContent.serial], func(c storedCopy) bool { return c.server != target }) {

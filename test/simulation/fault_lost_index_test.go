@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 
-	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 )
@@ -31,7 +30,6 @@ var _ = register(&faults, fault{name: "lost index", severity: disaster, needsInd
 		}
 		return nil
 	})
-	s.crashMachines(vfs.KeepUnsynced, s.listMachines(s3Role)...)() // They hold ids whose claims may be lost.
 	s.index.prefixes = filterElements(s.index.prefixes, func(p *objectPrefix) bool { return p.isChecked })
 	s.index.hasUnauditedRestore = true
 	return true

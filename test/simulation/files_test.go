@@ -50,8 +50,9 @@ type file struct {
 type fileState struct {
 	// savedContent was acknowledged or read.
 	savedContent *content
-	// savedRound is the round in which savedContent was set.
+	// savedRound and savedTime say when savedContent was set.
 	savedRound *round
+	savedTime  time.Time
 	// mayBeDeleted is set when a delete is sent, and isDeleted when it is acknowledged.
 	mayBeDeleted, isDeleted bool
 	// deleteTime is that of the last acknowledgment of a delete.

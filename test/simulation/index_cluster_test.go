@@ -62,6 +62,8 @@ type nameIndex struct {
 	lastUpload *resumableUpload
 	// hasUnauditedRestore permits the next audit to find damaged objects and orphans.
 	hasUnauditedRestore bool
+	// restoreAudit is nil before the first audit that follows a restore.
+	restoreAudit *restoreAudit
 	// mayHaveLostFiles is set once two volume servers were lost together.
 	mayHaveLostFiles bool
 	// unreadableTime is when the status began to report files without a holder, or 0.

@@ -18,8 +18,7 @@ var _ = register(&invariants, invariant{name: "No election", checkAnswer: func(s
 	hasFailed, delay := a.status == 0 || a.status >= http.StatusInternalServerError, harness.GetElapsed()-a.startTime
 	switch isMetadataRequest := a.kind == assignRequest || a.kind == lookupRequest; {
 	case s.round.severity != tolerated || slices.Contains(s.round.victims, s.findMachine(a.route)):
-	// After a restart of a majority, an id whose failed upload is stored may get 503; see "Single ids that wait" in docs/confirmation.md.
-	case hasFailed && s.maxSeverity > tolerated && a.file != nil && a.file.savedRound == nil && !a.file.isImported && s.countVotersWithCopy(a.file) > 0:
+	case s.isUndecidedRefusal(a):
 	case isMetadataRequest && (hasFailed || delay >= maxMetadataDelay):
 		return fmt.Errorf("a metadata node of the majority fails, or is late, after %v", delay)
 	case a.kind == uploadRequest && a.file != nil: // Competing contents may split the votes, and the volume may be sealed.
@@ -29,3 +28,16 @@ var _ = register(&invariants, invariant{name: "No election", checkAnswer: func(s
 	}
 	return nil
 }})
+
+// isUndecidedRefusal reports whether a is the 503 of an id whose failed upload is stored, after a possible restart of a
+// majority; see "Single ids that wait" in docs/confirmation.md. An unconditional delete does not depend on the content.
+func (s *simulation) isUndecidedRefusal(a *answer) bool {
+	// The gateway retries a 503 for longer than the application waits.
+	isRefused := a.status == http.StatusServiceUnavailable || a.status == 0 && a.route == gatewayAddress
+	if !isRefused || s.maxSeverity == tolerated || a.file == nil || a.kind == deleteRequest && a.header == nil {
+		return false
+	}
+	// A call with failover may report the error of a victim instead.
+	namesRemedy := strings.Contains(a.errorText, "smalti rm") || a.route == goClientRoute || a.route == gatewayAddress
+	return namesRemedy && a.file.savedRound == nil && !a.file.isImported && s.countVotersWithCopy(a.file) > 0
+}

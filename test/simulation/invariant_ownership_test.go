@@ -22,6 +22,7 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 	if s.index == nil {
 		return nil
 	}
+	previous := s.beginRestoreAudit()
 	var report *indexrpc.AuditResponse
 	s.waitUntilResolved(func() (err error) {
 		if report, err = callIndex(s, indexrpc.Audit, new(indexrpc.AuditRequest)); report.GetGarbageFileCount() > 0 {
@@ -29,8 +30,7 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		}
 		return err
 	})
-	// A rebuild saves uncommitted copies, including those of uploads whose claims a restore of the index has lost.
-	mayHaveOrphans := s.index.hasUnauditedRestore || s.index.restorePoint != archive.Point{} && s.round.severity == disaster
+	mayHaveOrphans := s.index.hasUnauditedRestore || previous != nil && report.OrphanCount > 0 && report.OrphanCount <= s.countLateFiles(previous)
 	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.hasUnauditedRestore && !s.index.mayHaveLostFiles {
 		return fmt.Errorf("the audit reports %v", report)
 	}

@@ -89,7 +89,7 @@ func (s *simulation) startProcess(m *machine) {
 	runNode := func() error {
 		var metrics prometheus.Gatherers
 		defer func() { s.monitor.recordMetrics(metrics) }()
-		return (&node.Node{Config: config, Logger: logger, Listen: endpoint.OpenListener, NewService: func(environment node.Environment) (node.Service, error) {
+		return (&node.Node{Config: config, Logger: logger, AuditOutput: &s.audit, Listen: endpoint.OpenListener, NewService: func(environment node.Environment) (node.Service, error) {
 			// These two read the real process.
 			environment.Metrics.Unregister(collectors.NewGoCollector())
 			environment.Metrics.Unregister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -56,16 +57,25 @@ func TestMutations(t *testing.T) {
 			t.Parallel()
 			mutant := filepath.Join(t.TempDir(), bug.name)
 			require.NoError(t, os.Symlink(control, mutant))
-			if !findViolation(t, mutant, control) {
-				t.Logf("%s: missed by %d seeds", bug.name, *mutationSeedCount)
+			if !findViolation(t, bug, mutant, control) {
+				t.Logf("%s: missed by those of %d seeds whose first fault matches %q", bug.name, *mutationSeedCount, bug.faultPattern)
 				missedCount.Add(1)
 			}
 		})
 	}
 }
 
-func findViolation(t *testing.T, mutant, control string) (isFound bool) {
+// getFirstFault returns the fault with which runRound starts seed in the deterministic build, without -fault and -stripes.
+func getFirstFault(seed uint64) fault {
+	available := filterElements(faults, func(f fault) bool { return isStripeSeed(seed) || !f.needsStripes })
+	return available[seed%uint64(len(available))]
+}
+
+func findViolation(t *testing.T, bug fixedBug, mutant, control string) (isFound bool) {
 	for seed := *firstSeed; seed < *firstSeed+*mutationSeedCount; seed++ {
+		if !regexp.MustCompile(bug.faultPattern).MatchString(getFirstFault(seed).name) {
+			continue
+		}
 		_, err := runSeedProcess(mutant, seed)
 		if err == nil {
 			continue
@@ -74,7 +84,7 @@ func findViolation(t *testing.T, mutant, control string) (isFound bool) {
 		case controlErr != nil:
 			t.Errorf("seed %d fails without the bug: %v", seed, controlErr)
 		case strings.Contains(err.Error(), violationMarker):
-			t.Logf("%s: found by seed %d: %.400v", filepath.Base(mutant), seed, err)
+			t.Logf("%s: found by seed %d: %.400v", bug.name, seed, err)
 			return true
 		default:
 			t.Logf("seed %d fails, but violates no invariant: %.400v", seed, err)

@@ -30,6 +30,9 @@ const (
 type collectionSet struct {
 	isCreating, isCreated bool
 	files                 []*classFile
+	tokens                []*namedToken
+	// hasFullCollection is set once fullCollection has reached its quota.
+	hasFullCollection bool
 	// replacementTime is when the last acknowledged replacement of the read key began.
 	replacementTime time.Duration
 	// wrongClockTimes has the last time at which the clock of each machine was known to be wrong.

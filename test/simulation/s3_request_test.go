@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,7 +61,13 @@ func (s *simulation) sendS3(method, path string, header http.Header, body []byte
 	maps.Copy(request.Header, header)
 	date, mac := time.Now().UTC().Format(http.TimeFormat), hmac.New(sha1.New, []byte(s3Secret))
 	signedResource, _, _ := strings.Cut(resource, "?prefix=")
-	fmt.Fprintf(mac, "%s\n\n\n%s\n%s", method, date, signedResource)
+	fmt.Fprintf(mac, "%s\n\n\n%s\n", method, date)
+	for _, name := range slices.Sorted(maps.Keys(header)) {
+		if strings.HasPrefix(name, "X-Amz-") {
+			fmt.Fprintf(mac, "%s:%s\n", strings.ToLower(name), header.Get(name))
+		}
+	}
+	fmt.Fprint(mac, signedResource)
 	request.Header.Set("Date", date)
 	request.Header.Set("Authorization", "AWS "+s3AccessKey+":"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
 

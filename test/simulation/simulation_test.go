@@ -28,6 +28,7 @@ type simulation struct {
 	// tasks has every goroutine of the simulation, apart from those of the nodes.
 	tasks   sync.WaitGroup
 	monitor monitor
+	audit   auditLog
 
 	// mutex guards all that follows. A task holds it except in runUnlocked.
 	mutex  sync.Mutex

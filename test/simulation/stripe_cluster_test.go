@@ -20,8 +20,10 @@ const (
 var hasStripesInEverySeed = flag.Bool("stripes", false, "give every seed enough servers for erasure coding")
 
 func (s *simulation) hasStripes() bool {
-	return *hasStripesInEverySeed || harness.IsDeterministic && s.seed%stripeSeedPeriod == 0
+	return *hasStripesInEverySeed || harness.IsDeterministic && isStripeSeed(s.seed)
 }
+
+func isStripeSeed(seed uint64) bool { return seed%stripeSeedPeriod == 0 }
 
 // getEncodeAfter returns 0 for a seed without stripes, whose replaced servers would otherwise count as hosts.
 func (s *simulation) getEncodeAfter() time.Duration {

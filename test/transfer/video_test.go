@@ -46,7 +46,13 @@ func TestVideoSurvivesPausesAndRestartsOfItsOtherReplicas(t *testing.T) {
 		sentSize += size
 	}
 	waitForContent := func(server *cluster.Node) {
+		sendTime := time.Now()
 		cluster.WaitUntil(t, catchUpTimeout, server.Name()+" has the content so far", func() bool {
+			// The coordinator aborts an upload that sends nothing for 30 s, and a catch-up of gigabytes can take longer.
+			if time.Since(sendTime) > 20*time.Second {
+				sendBytes(extentSize)
+				sendTime = time.Now()
+			}
 			return server.ReadMetric("smalti_volume_streamed_bytes") == float64(sentSize)
 		})
 	}
@@ -63,7 +69,7 @@ func TestVideoSurvivesPausesAndRestartsOfItsOtherReplicas(t *testing.T) {
 		cluster.Restart(server)
 		waitForContent(server)
 	}
-	sendBytes(partSize)
+	sendBytes(request.ContentLength - sentSize)
 	require.Contains(t, <-reply, "201 Created")
 
 	cluster.Kill(coordinator)

@@ -51,7 +51,7 @@ func importLastVolume(c *cluster.Cluster) {
 }
 
 func TestOpensAClusterWithAnImportAndADeclaredLoss(t *testing.T) {
-	c := startArchive(t, historyArchive, 4)
+	c := startArchive(t, historyArchive)
 	requireStoredFiles(t, c)
 	requireImportedFiles(t, c, "1", "2", "3")
 	importLastVolume(c)
@@ -85,7 +85,7 @@ func TestOpensAClusterWithAnImportAndADeclaredLoss(t *testing.T) {
 
 func TestRollbackKeepsAnImportAndAMoveOfThisRelease(t *testing.T) {
 	previous := getReleaseProgram(t, "0.3.0", "smalti")
-	c := startArchive(t, historyArchive, 4)
+	c := startArchive(t, historyArchive)
 	importLastVolume(c)
 	c.RunCommand("admin", "drain", c.VolumeServers[0].Address)
 	cluster.Kill(c.Nodes()...)

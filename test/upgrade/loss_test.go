@@ -9,7 +9,7 @@ import (
 )
 
 func TestDeclarationOfLossFinalizesAnUpgradeThatALostServerBlocks(t *testing.T) {
-	c := startArchive(t, "testdata/0.3.0.tar.gz", 3)
+	c := startArchive(t, "testdata/0.3.0.tar.gz")
 	lost := c.VolumeServers[2]
 	cluster.Kill(lost)
 	require.Error(t, c.NewCommand("admin", "finalize").Run())

@@ -47,7 +47,7 @@ func TestMigrationOutlastsACrashAtEachStep(t *testing.T) {
 	for _, release := range []string{"0.1.0", "0.2.0"} {
 		t.Run(release, func(t *testing.T) {
 			archive, binary := "testdata/"+release+".tar.gz", cluster.BuildBinary(t)
-			c := startArchive(t, archive, 3) // It only supplies the commands of the nodes.
+			c := startArchive(t, archive) // It only supplies the commands of the nodes.
 			nodes, id := c.Nodes(), listStoredFiles(t, c.Directory)[0].id
 			cluster.Kill(nodes...)
 			for _, node := range nodes {

@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
@@ -40,21 +40,24 @@ type upgrade struct {
 	t          *testing.T
 	loadInput  io.Writer
 	loadOutput *bufio.Scanner
+	stopLoad   func()
 }
 
-func startLoad(t *testing.T, c *cluster.Cluster, binary string) *upgrade {
-	load := exec.Command(binary, cluster.ListAddresses(c.MetadataNodes)...)
+func startLoad(t *testing.T, c *cluster.Cluster, binary string, flags ...string) *upgrade {
+	load := exec.Command(binary, append(flags, cluster.ListAddresses(c.MetadataNodes)...)...)
+	load.Env = append(os.Environ(), c.ListCredentialVariables()...)
 	load.Stderr = t.Output()
 	input, err := load.StdinPipe()
 	require.NoError(t, err)
 	output, err := load.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, load.Start())
-	t.Cleanup(func() {
+	stopLoad := sync.OnceFunc(func() {
 		require.NoError(t, input.Close())
 		require.NoError(t, load.Wait())
 	})
-	return &upgrade{c, t, input, bufio.NewScanner(output)}
+	t.Cleanup(stopLoad)
+	return &upgrade{c, t, input, bufio.NewScanner(output), stopLoad}
 }
 
 // checkLoad sends a line to the load, and requires that no call has failed.
@@ -79,9 +82,7 @@ func (u *upgrade) replaceBinaries(step, binary string, stop func(...*cluster.Nod
 }
 
 func (u *upgrade) listWritableVolumes() (ids []uint32) {
-	var response protocol.ListVolumeDetailsResponse
-	require.NoError(u.t, protojson.Unmarshal(u.RunCommand("admin", "--json", "volumes"), &response))
-	for _, volume := range response.Volumes {
+	for _, volume := range listVolumes(u.t, u.Cluster) {
 		if volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
 			ids = append(ids, volume.Id)
 		}
@@ -143,6 +144,7 @@ func (u *upgrade) requireRegistrationRefused(binary string, server *cluster.Node
 }
 
 func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
 	const release, previousVersion = "0.3.0", version.Cluster3
 	previous, current := getReleaseProgram(t, release, "smalti"), cluster.BuildBinary(t)
 	c := cluster.Start(t, cluster.Options{Binary: previous, VolumeSize: "32MiB", DiskSize: "4GiB"})
@@ -186,7 +188,7 @@ func TestRollingUpgrade(t *testing.T) {
 		cluster.Restart(node)
 	}
 	u.replaceBinaries("restart", current, cluster.Kill, nodes...)
-	cluster.WaitUntil(t, waitTimeout, "the cluster is healthy", func() bool { return c.NewCommand("status", "--check").Run() == nil })
+	waitUntilHealthy(t, c)
 }
 
 func TestEarlyReleaseRollsBackUntilTheMigration(t *testing.T) {

@@ -23,11 +23,10 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			directory, outputDirectory := t.TempDir(), t.TempDir()
-			output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
-			require.NoError(t, err, "%s", output)
+			extractArchive(t, archive, directory)
 			disks, err := filepath.Glob(filepath.Join(directory, "volume-?"))
 			require.NoError(t, err)
-			output, err = exec.Command(cluster.BuildBinary(t), append([]string{"salvage", "--output", outputDirectory}, disks...)...).CombinedOutput()
+			output, err := exec.Command(cluster.BuildBinary(t), append([]string{"salvage", "--output", outputDirectory}, disks...)...).CombinedOutput()
 			// Each cluster was killed before the first checkpoint of a replica.
 			require.Error(t, err)
 			require.Contains(t, string(output), "damaged or missing files: 0;")
@@ -64,7 +63,7 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 				}
 				content, err := os.ReadFile(record.Path)
 				require.NoError(t, err, id)
-				isEqual := string(content) == strings.Repeat(fmt.Sprintln(size), size)[:size]
+				isEqual := string(content) == generateContent(size)
 				require.True(t, isEqual, "content of %s", id)
 			}
 		})

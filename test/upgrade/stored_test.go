@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,7 +44,7 @@ func requireStoredFiles(t *testing.T, c *cluster.Cluster) {
 				continue
 			}
 			require.Equal(t, http.StatusOK, status, id)
-			isEqual := content == strings.Repeat(fmt.Sprintln(size), size)[:size]
+			isEqual := content == generateContent(size)
 			require.True(t, isEqual, "content of %s at %s", id, server.Name())
 		}
 	}
@@ -64,18 +63,6 @@ func readFile(t *testing.T, url string) (status int, content string) {
 	return status, content
 }
 
-func extractArchive(t *testing.T, archive, directory string) {
-	output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
-
-// startArchive migrates a cluster below version 3, and leaves a later one at its version.
-func startArchive(t *testing.T, archive string, serverCount int) *cluster.Cluster {
-	directory := t.TempDir()
-	extractArchive(t, archive, directory)
-	return cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: serverCount, ExtraArguments: []string{"--migrate"}})
-}
-
 func rebuildMetadata(t *testing.T, c *cluster.Cluster) {
 	cluster.Stop(c.Nodes()...)
 	for _, node := range c.MetadataNodes {
@@ -92,8 +79,13 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			c := startArchive(t, archive, 3)
+			t.Parallel()
+			c := startArchive(t, archive)
 			requireStoredFiles(t, c)
+			hasFeatures := exists(filepath.Join(c.Directory, featuresFileName))
+			if hasFeatures {
+				readStoredFeatures(t, c).requireAll(t, c)
+			}
 			c.RunCommand("admin", "finalize")
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
@@ -106,6 +98,9 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 
 			rebuildMetadata(t, c)
 			requireStoredFiles(t, c)
+			if hasFeatures {
+				readStoredFeatures(t, c).requireTokens(t, c)
+			}
 		})
 	}
 }

@@ -90,13 +90,27 @@ func (s *scenario) auditFile(f *file) error {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s gave no definite answer for %s in %v", address, f.id, auditTimeout)
 			}
-			if s.allowsUndecidedFiles.Load() && f.awaitsDelete.Load() && !f.isDeleting.Load() {
+			if s.allowsUndecidedFiles.Load() && f.awaitsDelete.Load() && (!f.isDeleting.Load() || f.isUnresolved()) {
 				s.deleteUndecidedFile(address, f, start)
 			}
 			time.Sleep(auditRetryInterval)
 		}
 	}
 	return nil
+}
+
+// pickDecidedFile is fileTable.pickFile for a request that must succeed. After a restart of a majority, a failed upload cannot be distinguished
+// from a saved one unless two replicas show that they lack it. If a replica says so, the id is deleted first, as its 503 advises.
+func (s *scenario) pickDecidedFile() *file {
+	f := s.files.pickFile(s.random)
+	if f != nil && f.isUnresolved() && s.allowsUndecidedFiles.Load() {
+		direct, address, start := *s, s.pickAddress(s.findReplicas(f)), s.Recorder.Now()
+		direct.http = s.directHTTP
+		if direct.http.read(address, f, byteRange{}) == history.Refused && f.awaitsDelete.Load() {
+			direct.deleteUndecidedFile(address, f, start)
+		}
+	}
+	return f
 }
 
 // deleteUndecidedFile ends the 503 that a failed upload can get after a restart of a majority or a rebuild. It

@@ -68,3 +68,29 @@ func TestAuditDeletesNoUndecidedFileByDefault(t *testing.T) {
 	require.NoError(t, w.Close())
 	require.False(t, f.isDeleting.Load())
 }
+
+func TestScenarioDeletesOnlyAFailedUploadThatAwaitsADeleteAfterAnOutage(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, deleteRemedy, http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(server.Close)
+	addresses := []string{server.Listener.Addr().String()}
+	for _, test := range []struct{ hasOutage, hasFailedUpload, wasSaved, wasDeleted, isDeleted bool }{
+		{true, true, false, false, true}, {false, true, false, false, false}, {true, false, false, false, false},
+		{true, true, true, false, false}, {true, true, false, true, false},
+	} {
+		w, err := New(Config{MetadataAddresses: addresses, VolumeAddresses: addresses})
+		require.NoError(t, err)
+		s, f := w.newScenario(), &file{volume: 1, key: 1}
+		s.files.setReplicas(f.volume, addresses)
+		s.files.addFile(f)
+		w.allowsUndecidedFiles.Store(test.hasOutage)
+		f.hasFailedUpload.Store(test.hasFailedUpload)
+		f.wasSaved.Store(test.wasSaved)
+		f.isDeleted.Store(test.wasDeleted)
+		require.Same(t, f, s.pickDecidedFile())
+		require.NoError(t, w.Close())
+		require.Equal(t, test.isDeleted, f.isDeleting.Load(), "%+v", test)
+	}
+}

@@ -163,6 +163,9 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	if response.StatusCode == http.StatusInsufficientStorage || operation.Outcome == history.Refused && bytes.Contains(body, []byte("assign a new")) {
 		operation.Flags |= history.Excused
 	}
+	if e.file != nil && operation.Outcome == history.OK && (operation.Kind == history.Upload || operation.Kind == history.Read) {
+		e.file.wasSaved.Store(true)
+	}
 	if e.file != nil && operation.Kind == history.Read {
 		e.file.awaitsDelete.Store(operation.Outcome == history.Refused && bytes.Contains(body, []byte(deleteRemedy)))
 	}

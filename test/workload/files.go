@@ -28,14 +28,30 @@ type file struct {
 	// otherContent is other content that races for the same id; its size is 0 if
 	// there is none, and otherwise that of content.
 	otherContent content
-	isDeleting   atomic.Bool
+	// isDeleting is set when a delete is sent, and isDeleted when one is acknowledged.
+	isDeleting, isDeleted atomic.Bool
 	// awaitsDelete is set if the last read over HTTP got a 503 with deleteRemedy.
-	awaitsDelete     atomic.Bool
-	cookieProbeCount atomic.Uint64
+	awaitsDelete atomic.Bool
+	// hasFailedUpload and wasSaved follow the answers over HTTP. Only those uploads can fail with a known id.
+	hasFailedUpload, wasSaved atomic.Bool
+	cookieProbeCount          atomic.Uint64
 }
 
 func (f *file) newOperation(kind history.Kind) history.Operation {
 	return history.Operation{Kind: kind, Volume: f.volume, Key: f.key}
+}
+
+// recordDelete returns outcome, which is that of a delete of f.
+func (f *file) recordDelete(outcome history.Outcome) history.Outcome {
+	if outcome.IsDefinite() {
+		f.isDeleted.Store(true)
+	}
+	return outcome
+}
+
+// isUnresolved reports whether an upload of f has failed, and no answer has shown f as saved or confirmed its delete.
+func (f *file) isUnresolved() bool {
+	return f.hasFailedUpload.Load() && !f.wasSaved.Load() && !f.isDeleted.Load()
 }
 
 // excuseDownload is for a download of f that has ended early. A gateway whose replica fails cannot resume a
@@ -212,4 +228,13 @@ func (t *fileTable) setReplicas(volume uint32, replicas []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.replicas[volume] = replicas
+}
+
+// ParseFileID returns the volume and the key under which a history records id.
+func ParseFileID(id string) (volume uint32, key uint64, err error) {
+	f, err := parseFile(id)
+	if err != nil {
+		return 0, 0, err
+	}
+	return f.volume, f.key, nil
 }

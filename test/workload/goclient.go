@@ -135,7 +135,7 @@ func (d *goClientDriver) stat(f *file) history.Outcome {
 
 func (d *goClientDriver) delete(f *file) history.Outcome {
 	f.isDeleting.Store(true)
-	return d.recordCall(f.newOperation(history.Delete), 0, func(ctx context.Context, _ *history.Operation) error {
+	return f.recordDelete(d.recordCall(f.newOperation(history.Delete), 0, func(ctx context.Context, _ *history.Operation) error {
 		return d.client.Delete(ctx, f.id)
-	})
+	}))
 }

@@ -155,7 +155,11 @@ func (d *httpDriver) upload(address string, f *file, c content, useMultipart boo
 		e.method = http.MethodPost
 		e.body, e.header = encodeMultipart(e.body)
 	}
-	return d.send(address, e)
+	outcome := d.send(address, e)
+	if !outcome.IsDefinite() {
+		f.hasFailedUpload.Store(true)
+	}
+	return outcome
 }
 
 // submit assigns and uploads in one request. It returns nil on failure.
@@ -247,8 +251,8 @@ func (d *httpDriver) revalidate(address string, f *file) history.Outcome {
 
 func (d *httpDriver) delete(address string, f *file) history.Outcome {
 	f.isDeleting.Store(true)
-	return d.send(address, exchange{
+	return f.recordDelete(d.send(address, exchange{
 		operation: f.newOperation(history.Delete),
 		method:    http.MethodDelete, path: "/" + f.id, outcomes: deleteOutcomes,
-	})
+	}))
 }

@@ -14,11 +14,11 @@ type fileKey struct {
 	key    uint64
 }
 
-// AuditListing records `smalti ls` as a lookup of each file, and reads the listed files
-// that the workload does not know. The load must have ended, and have had the cluster to itself.
-func (w *Workload) AuditListing() error {
+// AuditListing records `smalti ls` with flags as a lookup of each file, and reads the listed files
+// that the workload does not know. The load must have ended, and have had the listed collections to itself.
+func (w *Workload) AuditListing(flags ...string) error {
 	lookup := history.Operation{Kind: history.LookupFile, Flags: history.LongTransfer, Start: w.Recorder.Now()}
-	output, err := w.newScenario().runCommand(context.Background(), "ls")
+	output, err := w.newScenario().runCommand(context.Background(), "ls", flags...)
 	if err != nil {
 		return fmt.Errorf("smalti ls: %w: %.1000s", err, output)
 	}

@@ -204,13 +204,13 @@ func (s *scenario) deleteLiveFile() {
 }
 
 func (s *scenario) lookUpFile() {
-	if f := s.files.pickFile(s.random); f != nil {
+	if f := s.pickDecidedFile(); f != nil {
 		s.refreshReplicas(f, []history.Kind{history.LookupFile, history.LookupVolume}[s.random.IntN(2)])
 	}
 }
 
 func (s *scenario) readFile() {
-	f := s.files.pickFile(s.random)
+	f := s.pickDecidedFile()
 	if f == nil {
 		return
 	}

@@ -87,7 +87,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s := &Server{
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store),
 		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
-		deleteLimiter: environment.Admission.NewDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
+		deleteLimiter: environment.Admission.NewGatewayDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
 	s.index = indexclient.Connect(store.MetadataNodes())
 	if s.tus, err = s.newTusHandler(environment); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -25,6 +26,8 @@ import (
 
 // backend is the index's state machine and a map of files, for one goroutine.
 type backend struct {
+	// The zero value provides RunLimited.
+	client.ClaimingUploader
 	t                 testing.TB
 	rows              *memstore.Store
 	sequence, leaseID uint64
@@ -118,11 +121,15 @@ type testGateway struct {
 }
 
 func (b *backend) newGateway() *testGateway {
+	return b.newGatewayWith(objects.Config{Index: b, Files: b, IndexTimeout: time.Minute})
+}
+
+func (b *backend) newGatewayWith(config objects.Config) *testGateway {
 	budget := bufferpool.NewBudget(64 << 20)
 	b.t.Cleanup(func() { require.Zero(b.t, budget.GetUsedBytes(), "memory that was not released") })
+	config.UploadBuffers = budget
 	g := &testGateway{t: b.t, handler: NewHandler(Config{
-		Config:      objects.Config{Index: b, Files: b, UploadBuffers: budget, IndexTimeout: time.Minute},
-		ReadBuffers: budget, Domains: []string{"localhost", "s3.localhost"}, Logger: slog.New(slog.DiscardHandler),
+		Config: config, ReadBuffers: budget, Domains: []string{"localhost", "s3.localhost"}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	g.Client = s3client.Client{Endpoint: "http://s3.localhost", AccessKey: "admin", SecretKey: "secret", Transport: g}
 	return g

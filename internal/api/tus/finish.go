@@ -76,7 +76,7 @@ func (s *store) copyUpload(row *schema.Upload) error {
 
 func (s *store) saveCopy(files *content.Store, row *schema.Upload) (_ content.File, err error) {
 	source := sizedReader{ReadCloser: http.NoBody, size: int64(row.Resumable.Length)}
-	memorySize := int(min(source.size, maxCopyMemory))
+	memorySize := int(min(source.size, maxCopyMemory) + min(2*source.size, bufferpool.MaxCopySize))
 	if err := s.Buffers.Reserve(memorySize, bufferpool.ShareStream); err != nil {
 		return content.File{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -21,13 +22,18 @@ const (
 
 // WriteChunk saves source as parts. tusd ends source with io.EOF after any error, so a disconnect saves the rest too.
 // While memory permits, a part is received and saved during the save of the previous one.
-func (u *upload) WriteChunk(_ context.Context, _ int64, source io.Reader) (int64, error) {
+func (u *upload) WriteChunk(_ context.Context, offset int64, source io.Reader) (int64, error) {
+	unreadSize := int64(u.row.Resumable.Length) - offset
+	if bodySize := u.exchange.request.ContentLength; bodySize >= 0 {
+		unreadSize = min(unreadSize, bodySize)
+	}
 	previous := &partSave{done: make(chan struct{})}
 	close(previous.done)
 	for isLast := false; !isLast; {
 		reader := &partReader{source: source, buffers: u.store.Buffers, deadline: time.Now().Add(maxPartAge)}
 		part, current := u.store.Buffers.NewContent(-1), &partSave{done: make(chan struct{})}
-		readErr := part.Fill(reader, maxPartSize)
+		readErr := fillPart(part, reader, unreadSize)
+		unreadSize -= int64(reader.size)
 		go func(previous *partSave) {
 			defer close(current.done)
 			if current.err = u.savePart(part, previous); current.err == nil && !errors.Is(readErr, io.EOF) {
@@ -43,6 +49,17 @@ func (u *upload) WriteChunk(_ context.Context, _ int64, source io.Reader) (int64
 	}
 	err := previous.wait()
 	return u.exchange.savedSize, u.exchange.recordError(err)
+}
+
+// fillPart starts a long part outside the Go heap. The smaller buffers from which it would otherwise
+// grow stay in the heap when they no longer count, and let as much garbage accumulate.
+func fillPart(part *bufferpool.Content, reader io.Reader, unreadSize int64) error {
+	if unreadSize >= minPartSize {
+		if err := part.PreallocateStream(); err != nil {
+			return err
+		}
+	}
+	return part.Fill(reader, maxPartSize)
 }
 
 // partSave is the outcome of one part. It ends after those of all earlier parts, and repeats their error.
@@ -62,7 +79,7 @@ func (u *upload) savePart(part *bufferpool.Content, previous *partSave) error {
 		part.Release()
 		return previous.wait()
 	}
-	file, err := u.store.files.SaveFile(u.store.ctx, io.NewSectionReader(part, 0, int64(part.Size())))
+	file, err := u.store.saveContent(part)
 	part.Release()
 	if err = cmp.Or(previous.wait(), convertClusterError(err)); err == nil {
 		err = u.appendPart(&schema.Content{FileId: file.ID, Size: uint64(file.Size)})
@@ -71,6 +88,19 @@ func (u *upload) savePart(part *bufferpool.Content, previous *partSave) error {
 		u.store.files.ReleaseFile(file)
 	}
 	return err
+}
+
+// saveContent counts the Go client's two copies of a part in a frame, or its buffers for two attempts over HTTP.
+// When memory is short, all requests end their parts at once, and those copies would be twice the limit.
+func (s *store) saveContent(part *bufferpool.Content) (content.File, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.IndexTimeout)
+	defer cancel()
+	unreserve, err := s.Buffers.ReserveCopy(ctx, min(2*part.Size(), bufferpool.MaxCopySize))
+	if err != nil {
+		return content.File{}, err
+	}
+	defer unreserve()
+	return s.files.SaveFile(s.ctx, io.NewSectionReader(part, 0, int64(part.Size())))
 }
 
 func (u *upload) appendPart(saved *schema.Content) error {

@@ -1,9 +1,15 @@
 package bufferpool
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
 )
 
 // ErrExhausted is the cause of every refusal.
@@ -26,10 +32,18 @@ const (
 // Unlimited is a limit that no process reaches.
 const Unlimited = 1 << 50
 
+// Copies get 1/copyDivisor of the limit, and at least MaxCopySize.
+const (
+	copyDivisor = 8
+	// MaxCopySize is the largest argument of ReserveCopy.
+	MaxCopySize = 2 * SegmentSize
+)
+
 // Budget counts memory against a limit. It is safe for concurrent use.
 type Budget struct {
 	limitBytes   int64
 	usedBytes    atomic.Int64
+	copyBytes    *semaphore.Weighted
 	errExhausted error
 }
 
@@ -37,9 +51,13 @@ type Budget struct {
 func NewBudget(limitBytes int64) *Budget {
 	return &Budget{
 		limitBytes:   limitBytes,
+		copyBytes:    semaphore.NewWeighted(max(limitBytes/copyDivisor, MaxCopySize)),
 		errExhausted: fmt.Errorf("%w of %d bytes", ErrExhausted, limitBytes),
 	}
 }
+
+// GetLimitBytes returns the argument of NewBudget.
+func (b *Budget) GetLimitBytes() int64 { return b.limitBytes }
 
 // GetUsedBytes returns the bytes that are reserved.
 func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
@@ -61,8 +79,32 @@ func (b *Budget) Reserve(byteCount int, share Share) error {
 	return nil
 }
 
+// WaitToReserve is Reserve for background work, which polls until share has room or ctx has ended.
+func (b *Budget) WaitToReserve(ctx context.Context, byteCount int, share Share) error {
+	const pollInterval = 100 * time.Millisecond
+	for b.Reserve(byteCount, share) != nil {
+		if !async.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // Unreserve ends a reservation.
 func (b *Budget) Unreserve(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+
+// ReserveCopy counts the memory that is needed to pass on content which is already counted. A full budget
+// must not refuse that, since it frees the content, so it waits only for other copies, until ctx ends.
+func (b *Budget) ReserveCopy(ctx context.Context, byteCount int) (unreserve func(), err error) {
+	if b.copyBytes.Acquire(ctx, int64(byteCount)) != nil {
+		return nil, b.errExhausted
+	}
+	b.usedBytes.Add(int64(byteCount))
+	return func() {
+		b.Unreserve(byteCount)
+		b.copyBytes.Release(int64(byteCount))
+	}, nil
+}
 
 // Get returns a counted buffer of length bytes, at most MaxLength, of arbitrary content. It is never
 // refused: the caller has been admitted by Reserve. The caller must release it. From a length of

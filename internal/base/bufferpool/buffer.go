@@ -32,6 +32,9 @@ func findClass(length int) int {
 	return class
 }
 
+// GetCapacity returns the memory of a buffer of length bytes.
+func GetCapacity(length int) int { return getCapacity(findClass(length)) }
+
 // heapClasses have the idle buffers that are in the Go heap.
 var heapClasses [classCount]sync.Pool
 

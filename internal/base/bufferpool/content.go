@@ -40,6 +40,15 @@ func (b *Budget) NewContent(sizeHint int64) *Content {
 // Preallocate gives empty content its whole first segment, for a source that is known to be fast.
 func (c *Content) Preallocate() { c.buffers = append(c.buffers, c.budget.Get(SegmentSize)) }
 
+// PreallocateStream is Preallocate once ShareStream has room. It waits and fails as Fill does.
+func (c *Content) PreallocateStream() error {
+	err := c.budget.waitForRoom(ShareStream)
+	if err == nil {
+		c.Preallocate()
+	}
+	return err
+}
+
 // Size returns the number of bytes.
 func (c *Content) Size() int { return c.size }
 

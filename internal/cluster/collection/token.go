@@ -7,9 +7,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 )
@@ -44,8 +48,22 @@ func SignReadToken(readKey string, claims ReadClaims) string {
 	return signed + "." + hex.EncodeToString(computeSignature(readKey, signed))
 }
 
+type keyedMAC struct {
+	hash.Hash
+	readKey string
+}
+
+// keyedMACs has *keyedMAC values, by a hash of their key. Creating one costs more than the rest of a verification.
+var keyedMACs [1024]sync.Pool
+
 func computeSignature(readKey, signed string) []byte {
-	mac := hmac.New(sha256.New, []byte(readKey))
+	pool := &keyedMACs[xxhash.Sum64String(readKey)%uint64(len(keyedMACs))]
+	mac, _ := pool.Get().(*keyedMAC)
+	if mac == nil || mac.readKey != readKey {
+		mac = &keyedMAC{hmac.New(sha256.New, []byte(readKey)), readKey}
+	}
+	defer pool.Put(mac)
+	defer mac.Reset()
 	mac.Write([]byte(signed))
 	return mac.Sum(nil)
 }

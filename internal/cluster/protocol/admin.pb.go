@@ -636,10 +636,12 @@ type DiskDetail struct {
 	Health DiskHealth `protobuf:"varint,9,opt,name=health,proto3,enum=smalti.protocol.DiskHealth" json:"health,omitempty"`
 	Reason string     `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// As in DiskStatus.
-	UnknownBytes  uint64 `protobuf:"varint,11,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
-	ShardCount    uint32 `protobuf:"varint,70,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnknownBytes uint64 `protobuf:"varint,11,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
+	ShardCount   uint32 `protobuf:"varint,70,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// As in ReclaimReport. 0 until the server has reported under its current registration.
+	ErasedBeforeUnixMilli int64 `protobuf:"varint,90,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DiskDetail) Reset() {
@@ -752,6 +754,13 @@ func (x *DiskDetail) GetUnknownBytes() uint64 {
 func (x *DiskDetail) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *DiskDetail) GetErasedBeforeUnixMilli() int64 {
+	if x != nil {
+		return x.ErasedBeforeUnixMilli
 	}
 	return 0
 }
@@ -2025,7 +2034,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +
 	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x04 \x01(\x04R\tkeptBytes\"\x8b\x03\n" +
+	"kept_bytes\x18\x04 \x01(\x04R\tkeptBytes\"\xc4\x03\n" +
 	"\n" +
 	"DiskDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -2042,7 +2051,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x12#\n" +
 	"\runknown_bytes\x18\v \x01(\x04R\funknownBytes\x12\x1f\n" +
 	"\vshard_count\x18F \x01(\rR\n" +
-	"shardCount\"\xa6\x01\n" +
+	"shardCount\x127\n" +
+	"\x18erased_before_unix_milli\x18Z \x01(\x03R\x15erasedBeforeUnixMilli\"\xa6\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +

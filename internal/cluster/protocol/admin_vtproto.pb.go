@@ -584,6 +584,13 @@ func (m *DiskDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasedBeforeUnixMilli != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeUnixMilli))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
 		i--
@@ -1994,6 +2001,9 @@ func (m *DiskDetail) SizeVT() (n int) {
 	}
 	if m.ShardCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
+	}
+	if m.ErasedBeforeUnixMilli != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeUnixMilli))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4113,6 +4123,25 @@ func (m *DiskDetail) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeUnixMilli", wireType)
+			}
+			m.ErasedBeforeUnixMilli = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeUnixMilli |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8300,6 +8329,25 @@ func (m *DiskDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeUnixMilli", wireType)
+			}
+			m.ErasedBeforeUnixMilli = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeUnixMilli |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -500,6 +500,8 @@ type ChangeImportRequest struct {
 	Collection string `protobuf:"bytes,50,opt,name=collection,proto3" json:"collection,omitempty"`
 	// With GRANT_KEYS, from cluster version 4 on: when the keys expire, or 0.
 	ExpiresAtUnix int64 `protobuf:"varint,51,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
+	// That of the response to OPEN. The request fails with Conflict if a metadata majority has restarted since.
+	RestartCount  *uint64 `protobuf:"varint,52,opt,name=restart_count,json=restartCount,proto3,oneof" json:"restart_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *ChangeImportRequest) GetExpiresAtUnix() int64 {
 	return 0
 }
 
+func (x *ChangeImportRequest) GetRestartCount() uint64 {
+	if x != nil && x.RestartCount != nil {
+		return *x.RestartCount
+	}
+	return 0
+}
+
 type ChangeImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For PUBLISH.
@@ -664,6 +673,8 @@ type ChangeImportResponse struct {
 	Token string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// As in the request. Release 0.3.0 ignores that field.
 	ExpiresAtUnix int64 `protobuf:"varint,50,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
+	// For OPEN: the number of recorded restarts of a metadata majority. Release 0.3.0 omits it.
+	RestartCount  *uint64 `protobuf:"varint,51,opt,name=restart_count,json=restartCount,proto3,oneof" json:"restart_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +740,13 @@ func (x *ChangeImportResponse) GetToken() string {
 func (x *ChangeImportResponse) GetExpiresAtUnix() int64 {
 	if x != nil {
 		return x.ExpiresAtUnix
+	}
+	return 0
+}
+
+func (x *ChangeImportResponse) GetRestartCount() uint64 {
+	if x != nil && x.RestartCount != nil {
+		return *x.RestartCount
 	}
 	return 0
 }
@@ -1033,7 +1051,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\rR\anextKey\x12>\n" +
-	"\fexpiry_marks\x182 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xe5\x05\n" +
+	"\fexpiry_marks\x182 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xa1\x06\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -1056,7 +1074,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
 	"collection\x182 \x01(\tR\n" +
 	"collection\x12&\n" +
-	"\x0fexpires_at_unix\x183 \x01(\x03R\rexpiresAtUnix\"\x8b\x01\n" +
+	"\x0fexpires_at_unix\x183 \x01(\x03R\rexpiresAtUnix\x12(\n" +
+	"\rrestart_count\x184 \x01(\x04H\x00R\frestartCount\x88\x01\x01\"\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
@@ -1067,13 +1086,16 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"GRANT_KEYS\x10\x05\x12\v\n" +
 	"\aPUBLISH\x10\x06\x12\x11\n" +
 	"\rRECORD_DELETE\x10\a\x12\v\n" +
-	"\aRESTORE\x10\bJ\x04\b\r\x10\x0e\"\xbb\x01\n" +
+	"\aRESTORE\x10\bB\x10\n" +
+	"\x0e_restart_countJ\x04\b\r\x10\x0e\"\xf7\x01\n" +
 	"\x14ChangeImportResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x12\x1b\n" +
 	"\tlast_part\x18\x02 \x01(\rR\blastPart\x12\x14\n" +
 	"\x05batch\x18\x03 \x01(\tR\x05batch\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12&\n" +
-	"\x0fexpires_at_unix\x182 \x01(\x03R\rexpiresAtUnix\"7\n" +
+	"\x0fexpires_at_unix\x182 \x01(\x03R\rexpiresAtUnix\x12(\n" +
+	"\rrestart_count\x183 \x01(\x04H\x00R\frestartCount\x88\x01\x01B\x10\n" +
+	"\x0e_restart_count\"7\n" +
 	"\x12ListImportsRequest\x12!\n" +
 	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"\xbc\x01\n" +
 	"\x13ListImportsResponse\x12;\n" +
@@ -1150,6 +1172,8 @@ func file_internal_cluster_protocol_imports_proto_init() {
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_imports_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_cluster_protocol_imports_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_cluster_protocol_imports_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_cluster_protocol_imports_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

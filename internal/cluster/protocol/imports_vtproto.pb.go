@@ -404,6 +404,13 @@ func (m *ChangeImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestartCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestartCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExpiresAtUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtUnix))
 		i--
@@ -551,6 +558,13 @@ func (m *ChangeImportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestartCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestartCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ExpiresAtUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtUnix))
@@ -1021,6 +1035,9 @@ func (m *ChangeImportRequest) SizeVT() (n int) {
 	if m.ExpiresAtUnix != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtUnix))
 	}
+	if m.RestartCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RestartCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1048,6 +1065,9 @@ func (m *ChangeImportResponse) SizeVT() (n int) {
 	}
 	if m.ExpiresAtUnix != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtUnix))
+	}
+	if m.RestartCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RestartCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2364,6 +2384,26 @@ func (m *ChangeImportRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2553,6 +2593,26 @@ func (m *ChangeImportResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4353,6 +4413,26 @@ func (m *ChangeImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4550,6 +4630,26 @@ func (m *ChangeImportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

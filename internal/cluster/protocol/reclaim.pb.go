@@ -27,9 +27,9 @@ const (
 // ReclaimReport is the result of the last inspection of a disk.
 type ReclaimReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The disk has no byte of a file that was deleted before this time. 0 if it has garbage from before its first inspection.
+	// The disk has no byte of a file that was deleted before this time. 0 if it is closed, or has garbage from before its first inspection.
 	ErasedBeforeUnixMilli int64 `protobuf:"varint,1,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
-	// The time of that first inspection, from which the deadline of such garbage counts. 0 unless erased_before_unix_milli is.
+	// The time from which the deadline then counts. 0 unless erased_before_unix_milli is.
 	TrackedSinceUnixMilli int64 `protobuf:"varint,2,opt,name=tracked_since_unix_milli,json=trackedSinceUnixMilli,proto3" json:"tracked_since_unix_milli,omitempty"`
 	// Why the oldest garbage stays, unless it only waits for a compaction or an encoding.
 	Obstacle string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
@@ -195,8 +195,10 @@ type ReclaimStatus struct {
 	// The disks without a report, or with garbage from before their first inspection.
 	UnknownDiskCount   uint32 `protobuf:"varint,8,opt,name=unknown_disk_count,json=unknownDiskCount,proto3" json:"unknown_disk_count,omitempty"`
 	ClosedReplicaCount uint32 `protobuf:"varint,9,opt,name=closed_replica_count,json=closedReplicaCount,proto3" json:"closed_replica_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The disks that have left the cluster, and whose wipe is not confirmed.
+	RemovedDisks  []*RemovedDisk `protobuf:"bytes,10,rep,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReclaimStatus) Reset() {
@@ -292,6 +294,156 @@ func (x *ReclaimStatus) GetClosedReplicaCount() uint32 {
 	return 0
 }
 
+func (x *ReclaimStatus) GetRemovedDisks() []*RemovedDisk {
+	if x != nil {
+		return x.RemovedDisks
+	}
+	return nil
+}
+
+type RemovedDisk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The Location.address of its last server.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedDisk) Reset() {
+	*x = RemovedDisk{}
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedDisk) ProtoMessage() {}
+
+func (x *RemovedDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedDisk.ProtoReflect.Descriptor instead.
+func (*RemovedDisk) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_reclaim_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RemovedDisk) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RemovedDisk) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// RemovedDisks is the output of "smalti admin confirm-wiped --json".
+type RemovedDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []*RemovedDisk         `protobuf:"bytes,1,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedDisks) Reset() {
+	*x = RemovedDisks{}
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedDisks) ProtoMessage() {}
+
+func (x *RemovedDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedDisks.ProtoReflect.Descriptor instead.
+func (*RemovedDisks) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_reclaim_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RemovedDisks) GetDisks() []*RemovedDisk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// ConfirmWipedRequest fails with Conflict if a disk is in service, and ignores unknown ones, so it may be repeated.
+type ConfirmWipedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []uint64               `protobuf:"fixed64,1,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmWipedRequest) Reset() {
+	*x = ConfirmWipedRequest{}
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmWipedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmWipedRequest) ProtoMessage() {}
+
+func (x *ConfirmWipedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_reclaim_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmWipedRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmWipedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_reclaim_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConfirmWipedRequest) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_reclaim_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_reclaim_proto_rawDesc = "" +
@@ -307,7 +459,7 @@ const file_internal_cluster_protocol_reclaim_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12%\n" +
 	"\x0efinished_grant\x18\x03 \x01(\x04R\rfinishedGrant\x12#\n" +
-	"\rstripe_number\x18\x04 \x01(\rR\fstripeNumber\"\xac\x03\n" +
+	"\rstripe_number\x18\x04 \x01(\rR\fstripeNumber\"\xef\x03\n" +
 	"\rReclaimStatus\x123\n" +
 	"\x15deadline_milliseconds\x18\x01 \x01(\x03R\x14deadlineMilliseconds\x127\n" +
 	"\x18erased_before_unix_milli\x18\x02 \x01(\x03R\x15erasedBeforeUnixMilli\x126\n" +
@@ -318,7 +470,16 @@ const file_internal_cluster_protocol_reclaim_proto_rawDesc = "" +
 	"\x12overdue_disk_count\x18\x06 \x01(\rR\x10overdueDiskCount\x12*\n" +
 	"\x11absent_disk_count\x18\a \x01(\rR\x0fabsentDiskCount\x12,\n" +
 	"\x12unknown_disk_count\x18\b \x01(\rR\x10unknownDiskCount\x120\n" +
-	"\x14closed_replica_count\x18\t \x01(\rR\x12closedReplicaCountB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x14closed_replica_count\x18\t \x01(\rR\x12closedReplicaCount\x12A\n" +
+	"\rremoved_disks\x18\n" +
+	" \x03(\v2\x1c.smalti.protocol.RemovedDiskR\fremovedDisks\"7\n" +
+	"\vRemovedDisk\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"B\n" +
+	"\fRemovedDisks\x122\n" +
+	"\x05disks\x18\x01 \x03(\v2\x1c.smalti.protocol.RemovedDiskR\x05disks\"+\n" +
+	"\x13ConfirmWipedRequest\x12\x14\n" +
+	"\x05disks\x18\x01 \x03(\x06R\x05disksB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_reclaim_proto_rawDescOnce sync.Once
@@ -332,19 +493,24 @@ func file_internal_cluster_protocol_reclaim_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_reclaim_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_reclaim_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_protocol_reclaim_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_protocol_reclaim_proto_goTypes = []any{
-	(*ReclaimReport)(nil),  // 0: smalti.protocol.ReclaimReport
-	(*ReclaimRequest)(nil), // 1: smalti.protocol.ReclaimRequest
-	(*ReclaimStatus)(nil),  // 2: smalti.protocol.ReclaimStatus
+	(*ReclaimReport)(nil),       // 0: smalti.protocol.ReclaimReport
+	(*ReclaimRequest)(nil),      // 1: smalti.protocol.ReclaimRequest
+	(*ReclaimStatus)(nil),       // 2: smalti.protocol.ReclaimStatus
+	(*RemovedDisk)(nil),         // 3: smalti.protocol.RemovedDisk
+	(*RemovedDisks)(nil),        // 4: smalti.protocol.RemovedDisks
+	(*ConfirmWipedRequest)(nil), // 5: smalti.protocol.ConfirmWipedRequest
 }
 var file_internal_cluster_protocol_reclaim_proto_depIdxs = []int32{
 	1, // 0: smalti.protocol.ReclaimReport.requests:type_name -> smalti.protocol.ReclaimRequest
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: smalti.protocol.ReclaimStatus.removed_disks:type_name -> smalti.protocol.RemovedDisk
+	3, // 2: smalti.protocol.RemovedDisks.disks:type_name -> smalti.protocol.RemovedDisk
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_reclaim_proto_init() }
@@ -358,7 +524,7 @@ func file_internal_cluster_protocol_reclaim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_reclaim_proto_rawDesc), len(file_internal_cluster_protocol_reclaim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -160,9 +160,11 @@ type WriteShardRequest struct {
 	FirstBlock uint64 `protobuf:"varint,6,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
 	Blocks     []byte `protobuf:"bytes,7,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// The encoded ShardDescriptor, in the last request. Its response means that the shard and the disk's history position are durable.
-	Descriptor_   []byte `protobuf:"bytes,8,opt,name=descriptor,proto3" json:"descriptor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Descriptor_ []byte `protobuf:"bytes,8,opt,name=descriptor,proto3" json:"descriptor,omitempty"`
+	// The stripe has no file that was deleted before this time. See ReclaimReport.
+	ErasedBeforeUnixMilli int64 `protobuf:"varint,9,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriteShardRequest) Reset() {
@@ -251,6 +253,67 @@ func (x *WriteShardRequest) GetDescriptor_() []byte {
 	return nil
 }
 
+func (x *WriteShardRequest) GetErasedBeforeUnixMilli() int64 {
+	if x != nil {
+		return x.ErasedBeforeUnixMilli
+	}
+	return 0
+}
+
+type ReadShardDescriptorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded ShardDescriptor.
+	Encoded []byte `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	// As in WriteShardRequest. 0 if the disk knows no such time.
+	ErasedBeforeUnixMilli int64 `protobuf:"varint,2,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ReadShardDescriptorResponse) Reset() {
+	*x = ReadShardDescriptorResponse{}
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadShardDescriptorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadShardDescriptorResponse) ProtoMessage() {}
+
+func (x *ReadShardDescriptorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadShardDescriptorResponse.ProtoReflect.Descriptor instead.
+func (*ReadShardDescriptorResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadShardDescriptorResponse) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *ReadShardDescriptorResponse) GetErasedBeforeUnixMilli() int64 {
+	if x != nil {
+		return x.ErasedBeforeUnixMilli
+	}
+	return 0
+}
+
 // ReadShardRequest returns blocks, which the caller verifies.
 type ReadShardRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +332,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +344,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +357,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadShardRequest) GetShard() *ShardLocator {
@@ -351,7 +414,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +426,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +439,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetDescriptorDigest() []byte {
@@ -406,7 +469,7 @@ type PersistVolumeRequest struct {
 
 func (x *PersistVolumeRequest) Reset() {
 	*x = PersistVolumeRequest{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +481,7 @@ func (x *PersistVolumeRequest) String() string {
 func (*PersistVolumeRequest) ProtoMessage() {}
 
 func (x *PersistVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +494,7 @@ func (x *PersistVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PersistVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PersistVolumeRequest) GetVolume() uint32 {
@@ -467,7 +530,7 @@ const file_internal_cluster_protocol_shard_proto_rawDesc = "" +
 	"\fShardLocator\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\fR\x06stripe\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\"\x88\x02\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xc1\x02\n" +
 	"\x11WriteShardRequest\x123\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1d.smalti.protocol.ShardLocatorR\x05shard\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x16\n" +
@@ -480,7 +543,11 @@ const file_internal_cluster_protocol_shard_proto_rawDesc = "" +
 	"\x06blocks\x18\a \x01(\fR\x06blocks\x12\x1e\n" +
 	"\n" +
 	"descriptor\x18\b \x01(\fR\n" +
-	"descriptor\"\x88\x02\n" +
+	"descriptor\x127\n" +
+	"\x18erased_before_unix_milli\x18\t \x01(\x03R\x15erasedBeforeUnixMilli\"p\n" +
+	"\x1bReadShardDescriptorResponse\x12\x18\n" +
+	"\aencoded\x18\x01 \x01(\fR\aencoded\x127\n" +
+	"\x18erased_before_unix_milli\x18\x02 \x01(\x03R\x15erasedBeforeUnixMilli\"\x88\x02\n" +
 	"\x10ReadShardRequest\x123\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1d.smalti.protocol.ShardLocatorR\x05shard\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -511,18 +578,19 @@ func file_internal_cluster_protocol_shard_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_shard_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_protocol_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_protocol_shard_proto_goTypes = []any{
-	(*ShardDescriptor)(nil),      // 0: smalti.protocol.ShardDescriptor
-	(*ShardLocator)(nil),         // 1: smalti.protocol.ShardLocator
-	(*WriteShardRequest)(nil),    // 2: smalti.protocol.WriteShardRequest
-	(*ReadShardRequest)(nil),     // 3: smalti.protocol.ReadShardRequest
-	(*ShardStatus)(nil),          // 4: smalti.protocol.ShardStatus
-	(*PersistVolumeRequest)(nil), // 5: smalti.protocol.PersistVolumeRequest
-	(*Volume)(nil),               // 6: smalti.protocol.Volume
+	(*ShardDescriptor)(nil),             // 0: smalti.protocol.ShardDescriptor
+	(*ShardLocator)(nil),                // 1: smalti.protocol.ShardLocator
+	(*WriteShardRequest)(nil),           // 2: smalti.protocol.WriteShardRequest
+	(*ReadShardDescriptorResponse)(nil), // 3: smalti.protocol.ReadShardDescriptorResponse
+	(*ReadShardRequest)(nil),            // 4: smalti.protocol.ReadShardRequest
+	(*ShardStatus)(nil),                 // 5: smalti.protocol.ShardStatus
+	(*PersistVolumeRequest)(nil),        // 6: smalti.protocol.PersistVolumeRequest
+	(*Volume)(nil),                      // 7: smalti.protocol.Volume
 }
 var file_internal_cluster_protocol_shard_proto_depIdxs = []int32{
-	6, // 0: smalti.protocol.ShardDescriptor.volume:type_name -> smalti.protocol.Volume
+	7, // 0: smalti.protocol.ShardDescriptor.volume:type_name -> smalti.protocol.Volume
 	1, // 1: smalti.protocol.WriteShardRequest.shard:type_name -> smalti.protocol.ShardLocator
 	1, // 2: smalti.protocol.ReadShardRequest.shard:type_name -> smalti.protocol.ShardLocator
 	3, // [3:3] is the sub-list for method output_type
@@ -544,7 +612,7 @@ func file_internal_cluster_protocol_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_shard_proto_rawDesc), len(file_internal_cluster_protocol_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,12 +12,15 @@ const (
 	StripeComplete
 )
 
+// CanDecode reports whether shardCount distinct shards restore a stripe with dataCount data shards.
+func CanDecode(shardCount, dataCount int) bool { return shardCount >= dataCount }
+
 // GetStripeState returns the state of a stripe with intactCount of its shardCount shards, of which dataCount decode it.
 func GetStripeState(intactCount, dataCount, shardCount int) StripeState {
 	switch {
 	case intactCount >= shardCount:
 		return StripeComplete
-	case intactCount >= dataCount:
+	case CanDecode(intactCount, dataCount):
 		return StripeDegraded
 	}
 	return StripeUnreadable

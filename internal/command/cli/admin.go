@@ -17,35 +17,44 @@ import (
 
 // AdminCommand is "smalti admin".
 type AdminCommand struct {
-	Volumes        volumesCommand        `cmd:"" help:"List volumes and their replicas."`
-	Disks          disksCommand          `cmd:"" help:"List the disks of the volume servers."`
-	Collection     collectionCommand     `cmd:"" help:"Create, change and list collections."`
-	Token          tokenCommand          `cmd:"" help:"Create, list and revoke named tokens."`
-	Move           moveCommand           `cmd:"" help:"Move one replica to another server."`
-	Drain          drainCommand          `cmd:"" help:"Move all replicas off a server or a disk."`
-	OkToStop       okToStopCommand       `cmd:"" help:"Exit with 0 only if uploads, reads and deletes continue without these servers."`
-	Maintenance    maintenanceCommand    `cmd:"" help:"Announce the absence of a server, a rack or a zone."`
-	RemoveServer   removeServerCommand   `cmd:"" help:"Forget a stopped server that has no replicas."`
-	Rebalance      rebalanceCommand      `cmd:"" help:"Move replicas from the fullest disks to the emptiest."`
-	Seal           sealCommand           `cmd:"" help:"Close a volume to uploads."`
-	Compact        compactCommand        `cmd:"" help:"Reclaim the space of deleted files now."`
-	Encode         encodeCommand         `cmd:"" help:"Erasure-code sealed volumes now."`
-	Pause          pauseCommand          `cmd:"" help:"Pause compaction, repair or encoding."`
-	Resume         resumeCommand         `cmd:"" help:"Resume compaction, repair or encoding."`
-	Finalize       finalizeCommand       `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
-	Imports        importsCommand        `cmd:"" help:"List the SeaweedFS volumes whose import has begun."`
-	Reserve        reserveCommand        `cmd:"" help:"Reserve volume ids for an import from SeaweedFS."`
-	Forward        forwardCommand        `cmd:"" help:"Forward the ids that are not imported yet to SeaweedFS."`
-	FinishImport   finishImportCommand   `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
-	Recover        recoverCommand        `cmd:"" help:"Rebuild the metadata from the volume servers."`
-	AcceptLoss     acceptLossCommand     `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
-	ConfirmStopped confirmStoppedCommand `cmd:"" help:"End the 503 of deletes after all replicas of a volume have changed their addresses."`
-	Index          indexCommand          `cmd:"" help:"Audit the name index, or list its restore points."`
-	AccessKey      accessKeyCommand      `cmd:"" help:"Create, list and revoke the access keys of S3."`
-	Bucket         bucketCommand         `cmd:"" help:"List the buckets of S3, and make them public or private."`
+	Volumes      volumesCommand      `cmd:"" help:"List volumes and their replicas."`
+	Disks        disksCommand        `cmd:"" help:"List the disks of the volume servers."`
+	Collection   collectionCommand   `cmd:"" help:"Create, change and list collections."`
+	Token        tokenCommand        `cmd:"" help:"Create, list and revoke named tokens."`
+	Move         moveCommand         `cmd:"" help:"Move one replica to another server."`
+	Drain        drainCommand        `cmd:"" help:"Move all replicas off a server or a disk."`
+	OkToStop     okToStopCommand     `cmd:"" help:"Exit with 0 only if uploads, reads and deletes continue without these servers."`
+	Maintenance  maintenanceCommand  `cmd:"" help:"Announce the absence of a server, a rack or a zone."`
+	RemoveServer removeServerCommand `cmd:"" help:"Forget a stopped server that has no replicas."`
+	ConfirmWiped confirmWipedCommand `cmd:"" help:"List the removed disks, or confirm that they are wiped or destroyed."`
+	Rebalance    rebalanceCommand    `cmd:"" help:"Move replicas from the fullest disks to the emptiest."`
+	Seal         sealCommand         `cmd:"" help:"Close a volume to uploads."`
+	Compact      compactCommand      `cmd:"" help:"Reclaim the space of deleted files now."`
+	Encode       encodeCommand       `cmd:"" help:"Erasure-code sealed volumes now."`
+	Pause        pauseCommand        `cmd:"" help:"Pause compaction, repair or encoding."`
+	Resume       resumeCommand       `cmd:"" help:"Resume compaction, repair or encoding."`
+	Finalize     finalizeCommand     `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
+	Import       importCommands      `embed:""`
+	Recovery     recoveryCommands    `embed:""`
+	Index        indexCommand        `cmd:"" help:"Audit the name index, or list its restore points."`
+	AccessKey    accessKeyCommand    `cmd:"" help:"Create, list and revoke the access keys of S3."`
+	Bucket       bucketCommand       `cmd:"" help:"List the buckets of S3, and make them public or private."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection
+}
+
+type importCommands struct {
+	Imports      importsCommand      `cmd:"" help:"List the SeaweedFS volumes whose import has begun."`
+	Reserve      reserveCommand      `cmd:"" help:"Reserve volume ids for an import from SeaweedFS."`
+	Forward      forwardCommand      `cmd:"" help:"Forward the ids that are not imported yet to SeaweedFS."`
+	FinishImport finishImportCommand `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
+}
+
+type recoveryCommands struct {
+	Recover        recoverCommand        `cmd:"" help:"Rebuild the metadata from the volume servers."`
+	AcceptLoss     acceptLossCommand     `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
+	ConfirmStopped confirmStoppedCommand `cmd:"" help:"End the 503 of deletes after all replicas of a volume have changed their addresses."`
 }
 
 // Help returns the details for --help.
@@ -158,9 +167,6 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 		return ""
 	}
 }
-
-// wipeNotice goes to stderr, so that --json also prints it.
-const wipeNotice = "The removed disks may still hold deleted files, and the reclaim deadline no longer covers them. Wipe or destroy them."
 
 type removeServerCommand struct {
 	Server string `arg:"" help:"Id or address."`

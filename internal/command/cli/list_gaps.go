@@ -30,7 +30,8 @@ func (g listGaps) addUnswitchedVolumes(settings *protocol.ImportSettings, import
 
 func (g listGaps) addPage(page *protocol.ListFilesResponse) {
 	if page.MayLackVolumes {
-		g.addReason(`Absent disks may have volumes that the metadata lacks, or a restore has not finished; see "smalti status".`)
+		g.addReason(`Absent disks may have volumes that the metadata lacks, or a restore has not finished; see "smalti status". ` +
+			`If that is healthy, a rebuild or a restart without some disk has skipped volume ids; "smalti admin recover --declare-loss" gives them up.`)
 	}
 	for _, volume := range page.UncertainVolumes {
 		g.addReason(fmt.Sprintf(`Too few replicas of volume %d have confirmed its files; see "smalti status".`, volume))

@@ -116,7 +116,7 @@ func printOverview(overview *statuspage.Overview) error {
 	if storage.UncommittedBytes > 0 {
 		fmt.Printf("         %s is left from failed uploads; see \"smalti ls --uncommitted\"\n", humanize.IBytes(storage.UncommittedBytes))
 	}
-	fmt.Printf("Deletes  %s\n", quoteText(cmp.Or(overview.Deletes.Summary, "not reported by this node's release")))
+	fmt.Printf("Deletes  %s\n", quoteMessage(cmp.Or(overview.Deletes.Summary, "not reported by this node's release")))
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
 	printEncoding(storage.Encoding)

@@ -49,7 +49,7 @@ func newEncodedFixture(t *testing.T) encodedFixture {
 	for index := range outputs {
 		outputs[index] = new(bytes.Buffer)
 	}
-	layout, err := stripe.Encode(t.Context(), id, code, f.files.NewImage(t), outputs)
+	layout, err := stripe.Encode(t.Context(), id, code, f.files.NewImage(t), outputs, stripe.MaxBatchRowCount)
 	require.NoError(t, err)
 	pending := proto.CloneOf(f.volume)
 	pending.PendingStripe = &protocol.Stripe{Id: id[:], Number: 1}

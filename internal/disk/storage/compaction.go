@@ -123,6 +123,7 @@ func (c *compaction) run(ctx context.Context) error {
 	if err := r.removeSegmentsBefore(c.firstSegment); err != nil {
 		return err
 	}
+	r.isCompacted.Store(true)
 	if err := r.packIndex(); !errors.Is(err, ErrNoSpace) {
 		return err
 	}

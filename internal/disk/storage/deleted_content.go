@@ -19,6 +19,30 @@ func (r *ReplicaStore) GetSegmentRange() (first, last uint32) {
 	return r.segments[0].number, r.segments[len(r.segments)-1].number
 }
 
+// MayHaveGarbage is true if GetStats has garbage, and also if the space that it reserves for tombstones may hide some:
+// after an opening, it counts those that an earlier compaction has left only in the index.
+func (r *ReplicaStore) MayHaveGarbage() bool {
+	r.mutex.RLock()
+	mayHideGarbage := r.countKeptTombstonesLocked() > 0 && !r.isCompacted.Load()
+	r.mutex.RUnlock()
+	return mayHideGarbage || r.GetStats().GarbageBytes > 0
+}
+
+// TrackIncomingKeys adds keys to the result of ListIncomingKeys until end is called.
+func (r *ReplicaStore) TrackIncomingKeys(keys ...uint32) (end func()) {
+	tracked := slices.Clone(keys)
+	r.incomingKeys.Store(&tracked, nil)
+	return func() { r.incomingKeys.Delete(&tracked) }
+}
+
+// ListIncomingKeys returns the keys whose content an upload or a repair may write, even if their files were deleted before the call.
+func (r *ReplicaStore) ListIncomingKeys() (keys []uint32) {
+	for tracked := range r.incomingKeys.Range {
+		keys = append(keys, *tracked.(*[]uint32)...)
+	}
+	return keys
+}
+
 // ExpireJournal returns nil once no journal has content from before the call. A disk that stays busy opens a new one.
 func (d *Disk) ExpireJournal(ctx context.Context) error {
 	j := &d.journal

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,4 +39,39 @@ func TestExpiredJournalOfABusyDiskHasNoEarlierContent(t *testing.T) {
 		require.Len(t, result, 1)
 		require.NoError(t, <-result)
 	})
+}
+
+func TestTombstonesOfTheIndexDoNotHideADiscardedFile(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	var deletedKeys []uint32
+	for key := range uint32(2000) {
+		mustStore(t, r, key, 1)
+		if key%20 == 0 {
+			deletedKeys = append(deletedKeys, key)
+		}
+	}
+	discarded := mustStore(t, r, 2000, 40)
+	require.NoError(t, r.Delete(deletedKeys))
+	r.ReleaseTombstones()
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.False(t, r.MayHaveGarbage())
+
+	memory = crashClone(memory, vfs.KeepUnsynced)
+	r = openReplica(t, memory)
+	hasContent := func() bool {
+		names, err := memory.ReadDir(r.Disk().Directory())
+		require.NoError(t, err)
+		return slices.ContainsFunc(names, func(name string) bool {
+			content, _ := vfs.ReadFile(memory, filepath.Join(r.Disk().Directory(), name))
+			return bytes.Contains(content, discarded)
+		})
+	}
+	require.NoError(t, r.DiscardCopies([]uint32{2000}))
+	require.True(t, hasContent())
+	require.Zero(t, r.GetStats().GarbageBytes, "the test needs garbage that the statistics hide")
+	require.True(t, r.MayHaveGarbage())
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.False(t, r.MayHaveGarbage())
+	require.False(t, hasContent())
 }

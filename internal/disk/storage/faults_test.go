@@ -38,6 +38,8 @@ type faultRun struct {
 	openFileCount atomic.Int64
 	// acknowledged has the files that were stored, and that no delete was attempted for.
 	acknowledged map[uint32][]byte
+	// isPunched is set if PunchGarbage has succeeded.
+	isPunched bool
 }
 
 type countedFile struct {
@@ -76,7 +78,8 @@ func (run *faultRun) runProcess(work func(*ReplicaStore)) {
 }
 
 var makeFaultContents = sync.OnceValue(func() [][]byte {
-	return [][]byte{makeContent(0, 100), makeContent(1, 9000), makeContent(2, 100), makeContent(3, 300<<10), makeContent(4, 100)}
+	return [][]byte{makeContent(0, 100), makeContent(1, 9000), makeContent(2, 100), makeContent(3, 300<<10), makeContent(4, 100),
+		makeContent(5, 300<<10), makeContent(6, 100)}
 })
 
 func (run *faultRun) storeFile(r *ReplicaStore, key uint32) {
@@ -117,6 +120,15 @@ func (run *faultRun) runWorkload() {
 		_ = r.Scrub(run.t.Context(), stored, throttle, func(uint32, error) {})
 		_ = r.Compact(run.t.Context(), throttle)
 		run.readFiles(r)
+		// Key 5 has chunks, and the record of key 6 is smaller than a page.
+		for _, key := range []uint32{5, 6} {
+			run.storeFile(r, key)
+			delete(run.acknowledged, key)
+		}
+		r.ReleaseTombstones()
+		_ = r.Delete([]uint32{5, 6})
+		run.isPunched = r.PunchGarbage(run.t.Context(), throttle) == nil
+		run.readFiles(r)
 		if other, err := r.disk.CreateReplica(ReplicaID{Volume: 8, Replica: 1}); err == nil {
 			_ = other.Erase()
 		}
@@ -154,6 +166,8 @@ func injectFault(t *testing.T, initial *vfs.Memory, faultIndex int64, errno sysc
 	if description != nil && vfs.ClassifyError(errno) == vfs.ClassFault && !isRead.Load() {
 		assert.Error(t, run.guard.Load().Err(), "%v: the disk is in service", description)
 	}
+
+	require.True(t, description != nil || run.isPunched, "PunchGarbage fails without a fault")
 
 	disk, err := OpenDisk(makeOptions(crashClone(run.Memory, vfs.DropUnsynced)))
 	require.NoError(t, err, description)

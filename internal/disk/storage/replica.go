@@ -39,10 +39,13 @@ type ReplicaStore struct {
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
-	punched            atomic.Pointer[punchHistory]
-	freeKeys           atomic.Pointer[freeKeys]
-	retainedFiles      sync.Map // From key to *record; see retention.go.
-	journaledFiles     sync.Map // From key to record; see OpenJournaledFile.
+	// isCompacted is set once this process has finished a compaction, after which the log has every tombstone that GetStats counts.
+	isCompacted    atomic.Bool
+	incomingKeys   sync.Map // Has a *[]uint32 for each TrackIncomingKeys.
+	punched        atomic.Pointer[punchHistory]
+	freeKeys       atomic.Pointer[freeKeys]
+	retainedFiles  sync.Map // From key to *record; see retention.go.
+	journaledFiles sync.Map // From key to record; see OpenJournaledFile.
 
 	mutex  sync.RWMutex
 	closed bool

@@ -44,8 +44,8 @@ func (b *batch) releaseOtherShards(keptIndex int) {
 	}
 }
 
-// runPipeline passes all rows of the stripe, in batches and in order, through the stages. Each stage has its own goroutine and one batch.
-func (s *Stripe) runPipeline(ctx context.Context, stages ...func(context.Context, *batch) error) error {
+// runPipeline passes all rows of the stripe, in batches of batchRowCount and in order, through the stages. Each stage has its own goroutine and one batch.
+func (s *Stripe) runPipeline(ctx context.Context, batchRowCount int, stages ...func(context.Context, *batch) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group errgroup.Group
@@ -73,8 +73,8 @@ func (s *Stripe) runPipeline(ctx context.Context, stages ...func(context.Context
 		}
 		return nil
 	})
-	for index := int64(0); index < s.BlockCount() && ctx.Err() == nil; index += batchBlockCount {
-		input <- s.newBatch(index, int(min(batchBlockCount, s.BlockCount()-index)))
+	for index := int64(0); index < s.BlockCount() && ctx.Err() == nil; index += int64(batchRowCount) {
+		input <- s.newBatch(index, int(min(int64(batchRowCount), s.BlockCount()-index)))
 	}
 	close(input)
 	return group.Wait()

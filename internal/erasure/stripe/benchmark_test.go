@@ -24,11 +24,13 @@ func BenchmarkStripe(b *testing.B) {
 		})
 	}
 	run("encode", f.Manifest.Length(), func() error {
-		_, err := stripe.Encode(b.Context(), f.ID, siteCode, f.files.NewImage(b), slices.Repeat([]io.Writer{io.Discard}, 14))
+		_, err := stripe.Encode(b.Context(), f.ID, siteCode, f.files.NewImage(b), slices.Repeat([]io.Writer{io.Discard}, 14), stripe.MaxBatchRowCount)
 		return err
 	})
-	run("verify", f.Manifest.Length(), func() error { return f.Verify(b.Context(), f, f.getExpectation()) })
-	run("rebuild", int64(len(f.shards[0])), func() error { return f.RebuildShard(b.Context(), stripe.Access{Shards: degraded}, 0, io.Discard) })
+	run("verify", f.Manifest.Length(), func() error { return f.Verify(b.Context(), f, f.getExpectation(), stripe.MaxBatchRowCount) })
+	run("rebuild", int64(len(f.shards[0])), func() error {
+		return f.RebuildShard(b.Context(), stripe.Access{Shards: degraded}, 0, io.Discard, stripe.MaxBatchRowCount)
+	})
 	for name, shards := range map[string]fixture{"healthy": f, "degraded": degraded} {
 		for _, length := range []int64{40_000, 2_250_000} {
 			var offset int64

@@ -14,7 +14,7 @@ import (
 
 // Encode reads source once, and writes the blocks of each shard to its element of outputs.
 // The stripe proves nothing about its files until Verify has passed on another server.
-func Encode(ctx context.Context, id shard.StripeID, code codec.Code, source *image.Image, outputs []io.Writer) (*Stripe, error) {
+func Encode(ctx context.Context, id shard.StripeID, code codec.Code, source *image.Image, outputs []io.Writer, batchRowCount int) (*Stripe, error) {
 	encoder, err := codec.Get(code)
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func Encode(ctx context.Context, id shard.StripeID, code codec.Code, source *ima
 			return nil
 		})
 	}
-	if err := stripe.runPipeline(ctx, readPieces, computeParity, writeShards); err != nil {
+	if err := stripe.runPipeline(ctx, batchRowCount, readPieces, computeParity, writeShards); err != nil {
 		return nil, err
 	}
 	for index := range hashers {

@@ -168,7 +168,7 @@ func (s *Stripe) decodeBlock(rows *batch, reads []shardRead, targetIndex, row in
 // which spreads the decoding of a lost shard over all remaining disks.
 func (s *Stripe) listSources(targetIndex int, blockIndex int64) []int {
 	sources, otherCount := []int{targetIndex}, s.Code.ShardCount()-1
-	rotation := int(s.ID[0]) + int(blockIndex/(16*batchBlockCount))
+	rotation := int(s.ID[0]) + int(blockIndex/(16*MaxBatchRowCount))
 	for position := range otherCount {
 		sources = append(sources, (targetIndex+1+(rotation+position)%otherCount)%s.Code.ShardCount())
 	}

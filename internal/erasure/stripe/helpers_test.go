@@ -17,6 +17,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/erasure/stripe"
 )
 
+// batchRowCount is small, so that most stripes of the tests have several batches.
+const batchRowCount = 4
+
 var (
 	siteCode = codec.Code{DataCount: 10, ParityCount: 4}
 	// These files fill two blocks in every data shard of siteCode, and two of them cover several shards.
@@ -40,7 +43,7 @@ func newFixture(t testing.TB, id byte, code codec.Code, files *imagetest.Files) 
 	for index := range outputs {
 		outputs[index] = &bytes.Buffer{}
 	}
-	encoded, err := stripe.Encode(t.Context(), shard.StripeID{id}, code, source, outputs)
+	encoded, err := stripe.Encode(t.Context(), shard.StripeID{id}, code, source, outputs, batchRowCount)
 	if err != nil {
 		t.Fatal(err)
 	}

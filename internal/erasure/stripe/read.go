@@ -9,7 +9,7 @@ import (
 )
 
 // maxReadBlockCount lets one call of Shards read any photo of up to 8 MB.
-const maxReadBlockCount = 2 * batchBlockCount
+const maxReadBlockCount = 2 * MaxBatchRowCount
 
 // OpenRange returns the bytes [offset, offset+length) of the image. It reads them from their data shard, and decodes them
 // from other shards if that fails, is corrupt or is hedged. The caller must close the reader.
@@ -17,7 +17,7 @@ func (s *Stripe) OpenRange(ctx context.Context, access Access, offset, length in
 	if offset < 0 || length < 0 || length > s.Manifest.Length()-offset {
 		return nil, fmt.Errorf("%d bytes at offset %d are outside stripe %s of %d bytes", length, offset, s.ID, s.Manifest.Length())
 	}
-	return &rangeReader{ctx: ctx, stripe: s, access: access, offset: offset, end: offset + length}, nil
+	return &rangeReader{ctx: ctx, stripe: s, access: access, offset: offset, end: offset + length, maxRowCount: maxReadBlockCount}, nil
 }
 
 type rangeReader struct {
@@ -25,6 +25,7 @@ type rangeReader struct {
 	stripe      *Stripe
 	access      Access
 	offset, end int64
+	maxRowCount int64
 	// rows, unless it is nil, has the image from offset up to at least fetchedEnd.
 	rows       *batch
 	fetchedEnd int64
@@ -39,7 +40,7 @@ func (r *rangeReader) Read(output []byte) (count int, err error) {
 	pieceStart := int64(shardIndex) * pieceLength
 	if r.rows == nil {
 		firstIndex := (r.offset - pieceStart) / shard.PayloadSize
-		r.fetchedEnd = min(r.end, pieceStart+pieceLength, pieceStart+(firstIndex+maxReadBlockCount)*shard.PayloadSize)
+		r.fetchedEnd = min(r.end, pieceStart+pieceLength, pieceStart+(firstIndex+r.maxRowCount)*shard.PayloadSize)
 		lastIndex := (r.fetchedEnd - 1 - pieceStart) / shard.PayloadSize
 		rows := r.stripe.newBatch(firstIndex, int(lastIndex-firstIndex+1))
 		if err := r.stripe.fetchShard(r.ctx, r.access, rows, shardIndex, r.stripe.listSources(shardIndex, firstIndex)); err != nil {

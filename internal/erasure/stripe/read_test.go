@@ -24,7 +24,7 @@ func TestImagesOfEveryShape(t *testing.T) {
 		rowLength := code.DataCount * shard.PayloadSize
 		for _, sizes := range [][]int{nil, {0}, {rowLength - headerLength}, {rowLength - headerLength + 1}, smallSizes, {9 << 20, 100, 9 << 20}} {
 			f := newFixture(t, 1, code, imagetest.NewFiles(1, sizes...))
-			if err := f.Verify(t.Context(), f, f.getExpectation()); err != nil {
+			if err := f.Verify(t.Context(), f, f.getExpectation(), batchRowCount); err != nil {
 				t.Errorf("%s of %v: %v", code, sizes, err)
 			}
 			for _, source := range []fixture{f, f.withShard(0, loseShard)} {
@@ -32,7 +32,7 @@ func TestImagesOfEveryShape(t *testing.T) {
 					t.Errorf("%s of %v: the image differs; error %v", code, sizes, err)
 				}
 				var rebuilt bytes.Buffer
-				if err := f.RebuildShard(t.Context(), stripe.Access{Shards: source}, 0, &rebuilt); err != nil || !bytes.Equal(rebuilt.Bytes(), f.shards[0]) {
+				if err := f.RebuildShard(t.Context(), stripe.Access{Shards: source}, 0, &rebuilt, batchRowCount); err != nil || !bytes.Equal(rebuilt.Bytes(), f.shards[0]) {
 					t.Errorf("%s of %v: the rebuilt shard differs; error %v", code, sizes, err)
 				}
 			}
@@ -89,7 +89,7 @@ func TestEverySetOfFourOrFiveDamagedShards(t *testing.T) {
 			}
 		}
 		var rebuilt bytes.Buffer
-		rebuildErr := f.RebuildShard(t.Context(), stripe.Access{Shards: f}, targetIndex, &rebuilt)
+		rebuildErr := f.RebuildShard(t.Context(), stripe.Access{Shards: f}, targetIndex, &rebuilt, batchRowCount)
 		content, readErr := f.readImage(t.Context())
 		if damagedCount == 4 {
 			if err := errors.Join(readErr, rebuildErr); err != nil || !bytes.Equal(content, f.image) || !bytes.Equal(rebuilt.Bytes(), intact.shards[targetIndex]) {

@@ -10,7 +10,7 @@ import (
 
 // RebuildShard writes the blocks of the shard at shardIndex to output. It copies those that the shard still supplies, and decodes the others,
 // so it serves a repair and a move alike. The output is the shard only if the result is nil.
-func (s *Stripe) RebuildShard(ctx context.Context, access Access, shardIndex int, output io.Writer) error {
+func (s *Stripe) RebuildShard(ctx context.Context, access Access, shardIndex int, output io.Writer, batchRowCount int) error {
 	if shardIndex < 0 || shardIndex >= s.Code.ShardCount() {
 		return fmt.Errorf("%s has no shard %d", s.Code, shardIndex)
 	}
@@ -23,7 +23,7 @@ func (s *Stripe) RebuildShard(ctx context.Context, access Access, shardIndex int
 		_, err := io.MultiWriter(&hasher, output).Write(rows.getBlocks(shardIndex))
 		return err
 	}
-	if err := s.runPipeline(ctx, fetchBlocks, writeBlocks); err != nil {
+	if err := s.runPipeline(ctx, batchRowCount, fetchBlocks, writeBlocks); err != nil {
 		return fmt.Errorf("rebuild shard %s: %w", s.GetShardID(shardIndex), err)
 	}
 	return s.checkShardDigest(shardIndex, &hasher)

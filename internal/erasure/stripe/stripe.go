@@ -16,8 +16,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
 )
 
-// batchBlockCount is the number of blocks that a pass over whole shards transfers at once. A hard disk spends a fifth of its time on their seek.
-const batchBlockCount = 256
+const (
+	// MaxBatchRowCount is the most rows that a pass over whole shards transfers at once. A hard disk spends a fifth of its time on their seek.
+	MaxBatchRowCount = 256
+	// The most batches of all shards that a pass holds. Encode and Verify have one in each of their three stages and one that
+	// is being released; Verify also reads the ends of the files that lie across a cut.
+	EncodeBatchCount, VerifyBatchCount, RebuildBatchCount = 4, 5, 2
+)
 
 var (
 	// ErrTooFewBlocks means that a row has too few readable, valid blocks at the moment.

@@ -27,7 +27,7 @@ type Expectation struct {
 
 // Verify returns nil only if every block of every shard is readable and valid, the parity is that of the data, the shards have their
 // digests, and the data is the expected files. It decodes nothing. It reads each shard once, and the end of a file across a cut twice.
-func (s *Stripe) Verify(ctx context.Context, shards Shards, expected Expectation) error {
+func (s *Stripe) Verify(ctx context.Context, shards Shards, expected Expectation, batchRowCount int) error {
 	for key := range expected.LiveKeys.Subtract(s.Manifest.Keys()).Keys() {
 		return fmt.Errorf("%w: %s lacks the live key %d", ErrInconsistent, s.ID, key)
 	}
@@ -37,13 +37,13 @@ func (s *Stripe) Verify(ctx context.Context, shards Shards, expected Expectation
 		var piece *io.PipeReader
 		piece, pieces[index] = io.Pipe()
 		group.Go(func() error {
-			err := s.verifyFiles(ctx, shards, index, piece, expected)
+			err := s.verifyFiles(ctx, shards, index, piece, expected, batchRowCount)
 			piece.CloseWithError(err)
 			return err
 		})
 	}
 	group.Go(func() error {
-		err := s.verifyShards(ctx, shards, pieces)
+		err := s.verifyShards(ctx, shards, pieces, batchRowCount)
 		for _, piece := range pieces {
 			piece.CloseWithError(err)
 		}
@@ -53,7 +53,7 @@ func (s *Stripe) Verify(ctx context.Context, shards Shards, expected Expectation
 }
 
 // verifyShards checks the blocks, the parity and the digests of all shards, and writes the payloads of the data shards to pieces.
-func (s *Stripe) verifyShards(ctx context.Context, shards Shards, pieces []*io.PipeWriter) error {
+func (s *Stripe) verifyShards(ctx context.Context, shards Shards, pieces []*io.PipeWriter, batchRowCount int) error {
 	hashers := make([]xxh3.Hasher, s.Code.ShardCount())
 	readShards := func(ctx context.Context, rows *batch) error {
 		return runInParallel(len(hashers), func(index int) error {
@@ -77,7 +77,7 @@ func (s *Stripe) verifyShards(ctx context.Context, shards Shards, pieces []*io.P
 			return err
 		})
 	}
-	if err := s.runPipeline(ctx, readShards, s.verifyParity, writePieces); err != nil {
+	if err := s.runPipeline(ctx, batchRowCount, readShards, s.verifyParity, writePieces); err != nil {
 		return err
 	}
 	return runInParallel(len(hashers), func(index int) error { return s.checkShardDigest(index, &hashers[index]) })
@@ -111,7 +111,7 @@ func (s *Stripe) verifyParity(_ context.Context, rows *batch) error {
 }
 
 // verifyFiles checks the records that start in the piece of a data shard, and consumes all of piece.
-func (s *Stripe) verifyFiles(ctx context.Context, shards Shards, shardIndex int, piece io.Reader, expected Expectation) error {
+func (s *Stripe) verifyFiles(ctx context.Context, shards Shards, shardIndex int, piece io.Reader, expected Expectation, batchRowCount int) error {
 	offset := int64(shardIndex) * s.getPieceLength()
 	pieceEnd := min(offset+s.getPieceLength(), s.Manifest.Length())
 	var records []image.Record
@@ -121,9 +121,11 @@ func (s *Stripe) verifyFiles(ctx context.Context, shards Shards, shardIndex int,
 			records, recordsEnd = append(records, record), record.Offset+record.Length
 		}
 	}
-	remainder, err := s.OpenRange(ctx, Access{Shards: shards}, pieceEnd, recordsEnd-pieceEnd)
-	if err != nil {
-		return err
+	refuseDecode := func(context.Context) error {
+		return fmt.Errorf("a shard of stripe %s after shard %d is unreadable or corrupt", s.ID, shardIndex)
+	}
+	remainder := &rangeReader{
+		ctx: ctx, stripe: s, access: Access{Shards: shards, BeginDecode: refuseDecode}, offset: pieceEnd, end: recordsEnd, maxRowCount: int64(batchRowCount),
 	}
 	defer remainder.Close()
 	source, buffer := io.MultiReader(piece, remainder), make([]byte, 256<<10)
@@ -148,6 +150,6 @@ func (s *Stripe) verifyFiles(ctx context.Context, shards Shards, shardIndex int,
 			return fmt.Errorf("compare key %d: %w", header.Key, err)
 		}
 	}
-	_, err = io.Copy(io.Discard, piece)
+	_, err := io.Copy(io.Discard, piece)
 	return err
 }

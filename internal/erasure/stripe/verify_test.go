@@ -33,7 +33,7 @@ func TestVerifyReportsEachFileOnce(t *testing.T) {
 		}
 		return nil
 	}
-	err := f.Verify(t.Context(), f, expected)
+	err := f.Verify(t.Context(), f, expected, batchRowCount)
 	slices.SortFunc(headers, func(left, right image.Header) int { return int(left.Key) - int(right.Key) })
 	if err != nil || !slices.Equal(headers, f.files.Headers) {
 		t.Errorf("headers %v, error %v", headers, err)
@@ -44,7 +44,7 @@ func TestVerifyNeedsEveryShard(t *testing.T) {
 	intact := newFixture(t, 1, siteCode, imagetest.NewFiles(1, smallSizes...))
 	for index := range intact.shards {
 		for name, change := range map[string]func([]byte) []byte{"lost": loseShard, "corrupt": flipBit(2*shard.BlockSize - 1)} {
-			if f := intact.withShard(index, change); f.Verify(t.Context(), f, f.getExpectation()) == nil {
+			if f := intact.withShard(index, change); f.Verify(t.Context(), f, f.getExpectation(), batchRowCount) == nil {
 				t.Errorf("Verify passed with shard %d %s", index, name)
 			}
 		}
@@ -60,7 +60,7 @@ func TestWrongParityWithValidChecksums(t *testing.T) {
 		descriptor, shardDigest := f.ToDescriptor(), xxh3.Hash128(f.shards[index]).Bytes()
 		descriptor.ShardDigests[index] = shardDigest[:]
 		f.Stripe, _ = stripe.FromDescriptor(descriptor)
-		if err := f.Verify(t.Context(), f, f.getExpectation()); !errors.Is(err, stripe.ErrInconsistent) {
+		if err := f.Verify(t.Context(), f, f.getExpectation(), batchRowCount); !errors.Is(err, stripe.ErrInconsistent) {
 			t.Errorf("Verify with wrong shard %d: error %v", index, err)
 		}
 		for _, lostIndex := range []int{0, 1, 2, 3} {
@@ -78,7 +78,7 @@ func TestRebuiltParityMustMatchItsDigest(t *testing.T) {
 	for _, lostIndex := range []int{0, 1, 2, 13} {
 		f = f.withShard(lostIndex, loseShard)
 	}
-	if err := f.RebuildShard(t.Context(), stripe.Access{Shards: f}, 13, io.Discard); !errors.Is(err, stripe.ErrInconsistent) {
+	if err := f.RebuildShard(t.Context(), stripe.Access{Shards: f}, 13, io.Discard, batchRowCount); !errors.Is(err, stripe.ErrInconsistent) {
 		t.Errorf("error %v", err)
 	}
 }
@@ -87,7 +87,7 @@ func TestVerifyRefusesOtherFiles(t *testing.T) {
 	f := newFixture(t, 1, siteCode, imagetest.NewFiles(1, smallSizes...))
 	expected := f.getExpectation()
 	expected.LiveKeys = bitmap.New([]uint32{0, 1})
-	if err := f.Verify(t.Context(), f, expected); !errors.Is(err, stripe.ErrInconsistent) {
+	if err := f.Verify(t.Context(), f, expected, batchRowCount); !errors.Is(err, stripe.ErrInconsistent) {
 		t.Errorf("omitted key: error %v", err)
 	}
 
@@ -97,14 +97,14 @@ func TestVerifyRefusesOtherFiles(t *testing.T) {
 		expected.CheckFile = func(header image.Header, _ digest.Sum) error {
 			return map[uint32]error{changed.Key: errDifferent}[header.Key]
 		}
-		if err := f.Verify(t.Context(), f, expected); !errors.Is(err, errDifferent) {
+		if err := f.Verify(t.Context(), f, expected, batchRowCount); !errors.Is(err, errDifferent) {
 			t.Errorf("other content of key %d: error %v", changed.Key, err)
 		}
 
 		files := imagetest.NewFiles(1, smallSizes...)
 		files.Headers[index].Digest[0]++
 		other := newFixture(t, 1, siteCode, files)
-		if err := other.Verify(t.Context(), other, other.getExpectation()); !errors.Is(err, stripe.ErrInconsistent) {
+		if err := other.Verify(t.Context(), other, other.getExpectation(), batchRowCount); !errors.Is(err, stripe.ErrInconsistent) {
 			t.Errorf("other digest of key %d: error %v", changed.Key, err)
 		}
 	}
@@ -112,7 +112,7 @@ func TestVerifyRefusesOtherFiles(t *testing.T) {
 
 func TestEncodeFailsWithItsInputsAndOutputs(t *testing.T) {
 	encode := func(ctx context.Context, files *imagetest.Files, lastOutput io.Writer) error {
-		_, err := stripe.Encode(ctx, shard.StripeID{}, siteCode, files.NewImage(t), append(slices.Repeat([]io.Writer{io.Discard}, 13), lastOutput))
+		_, err := stripe.Encode(ctx, shard.StripeID{}, siteCode, files.NewImage(t), append(slices.Repeat([]io.Writer{io.Discard}, 13), lastOutput), batchRowCount)
 		return err
 	}
 	files := imagetest.NewFiles(1, smallSizes...)

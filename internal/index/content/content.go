@@ -65,6 +65,11 @@ func (s *Store) SaveFileWithAttributes(ctx context.Context, body io.Reader, attr
 	return File{ID: schema.EncodeFileID(id), Size: info.Size}, nil
 }
 
+// RunLimited calls write, which changes the index and may save a small file, unless the calls in progress are too slow for one more.
+func (s *Store) RunLimited(ctx context.Context, write func() error) error {
+	return s.uploader.RunLimited(ctx, write)
+}
+
 // ReleaseFile makes file garbage, unless an operation names it first.
 func (s *Store) ReleaseFile(file File) {
 	if id, err := schema.DecodeFileID(file.ID); err == nil { // Empty content has no id.

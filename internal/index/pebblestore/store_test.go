@@ -306,3 +306,34 @@ func BenchmarkCheckpoint(b *testing.B) {
 		b.SetBytes(copyPages(b, checkpoint, createOnDisk(), 1<<20))
 	}
 }
+
+func TestScanOfTombstonesDoesNotBlockTransactions(t *testing.T) {
+	const rowCount = 20_000
+	config := newConfig(vfs.OS{})
+	config.Directory, config.MemtableBytes = t.TempDir(), 0
+	store := createStore(t, config)
+	changeRows := func(change func(rows names.Store, key []byte)) {
+		require.NoError(t, store.Update(t.Context(), nil, func(rows names.Store) error {
+			for index := range rowCount {
+				change(rows, fmt.Append(nil, "deleted/", index))
+			}
+			rows.Set([]byte("live"), []byte("1"))
+			return nil
+		}))
+		require.NoError(t, store.Flush())
+	}
+	createRow := func(rows names.Store, key []byte) { rows.Set(key, []byte("1")) }
+	changeRows(createRow)
+	changeRows(names.Store.Delete)
+	rows, err := Read(store, func(reader names.Reader) (map[string]string, error) {
+		iterator, err := reader.NewIterator(nil, nil)
+		require.NoError(t, err)
+		require.True(t, iterator.SeekGE([]byte("deleted/")))
+		changeRows(createRow)
+		require.Equal(t, "live", string(iterator.Key()))
+		require.NoError(t, iterator.Close())
+		return readRows(reader)
+	})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"live": "1"}, rows)
+}

@@ -3,6 +3,7 @@ package confirmation
 import (
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -16,7 +17,7 @@ func (s *Service) isMemberUndeclared(member metadata.ShardMember) bool {
 
 // lacksShards is readstate.Volume.LacksShards for a volume that has shardCount shards. The retirement of its stripe ends that state.
 func (s *Service) lacksShards(volume *metadata.Volume, shardCount int) bool {
-	if volume.Stripe == nil || volume.Stripe.IsRetiring || shardCount >= volume.Stripe.Group.Code.DataCount {
+	if volume.Stripe == nil || volume.Stripe.IsRetiring || replicaset.CanDecode(shardCount, volume.Stripe.Group.Code.DataCount) {
 		return false
 	}
 	status, _ := s.config.State.GetVolumeStatus(volume.ID)

@@ -29,6 +29,7 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 	protocol.MoveReplica.Handle(server, c.moveReplica)
 	protocol.DrainServer.Handle(server, c.drainServer)
 	protocol.RemoveServer.Handle(server, c.removeServer)
+	protocol.ConfirmWiped.Handle(server, c.confirmWiped)
 	protocol.Rebalance.Handle(server, c.rebalance)
 	protocol.SealVolume.Handle(server, c.sealVolume)
 	protocol.Compact.Handle(server, c.compact)
@@ -55,6 +56,7 @@ func (c *Controller) moveReplica(ctx context.Context, request *protocol.MoveRepl
 		if err != nil {
 			return nil, rpc.Errorf(rpc.Conflict, "move volume %d off %s: %w", status.ID, request.Source, err)
 		}
+		move.IsPinned = true
 		c.addMove(plan, status.ID, source.Server, move.Target.Server, move.SizeBytes)
 		switch {
 		case request.DryRun:
@@ -153,7 +155,11 @@ func (c *Controller) rebalance(ctx context.Context, request *protocol.RebalanceR
 	}
 	plan := new(protocol.Plan)
 	if !request.Cancel {
-		moves, _ := c.newUnlimitedPlanner().PlanRebalance()
+		planner := c.newUnlimitedPlanner()
+		for _, move := range planner.PredictBalancingMoves() { // As in a round, the groups come first.
+			c.addDeparture(plan, move.SourceServer, departure{group: move.Group, targetServer: move.TargetServer, sizeBytes: move.SizeBytes})
+		}
+		moves, _ := planner.PlanRebalance()
 		for _, move := range moves {
 			if volume := c.state.Volume(move.Volume); volume != nil && volume.FindReplica(move.Replica) != nil {
 				c.addMove(plan, volume.ID, volume.FindReplica(move.Replica).Server, move.Target.Server, move.SizeBytes)

@@ -174,3 +174,19 @@ func TestSealIsImmediateOnRequest(t *testing.T) {
 		require.Equal(t, expected, s.Volume(1).State)
 	}
 }
+
+func TestMovePinsItsReplicaAfterTheFinalize(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		s := newSimulation(t, 3)
+		s.Save(1, 2)
+		s.runFor(time.Second)
+		s.AddServer("", "", diskSize)
+		if isFinalized {
+			s.RaiseVersion()
+		}
+		_, err := s.controllers[4].moveReplica(t.Context(), &protocol.MoveReplicaRequest{Volume: 1, Source: "2", Target: "4"})
+		require.NoError(t, err)
+		status, _ := s.GetVolumeStatus(1)
+		require.Equal(t, isFinalized, status.Replicas[3].IsPinned)
+	}
+}

@@ -171,8 +171,7 @@ func (c *Controller) observeState() {
 			}
 			c.enqueueReclaimRequests(heartbeat)
 		},
-		DiskRemoved: c.logDiskRemoval,
-		Restored:    func(uint64) { c.sweep.requestFastPass() },
+		Restored: func(uint64) { c.sweep.requestFastPass() },
 	})
 }
 
@@ -269,6 +268,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.removeReplacedServers(ctx)
 	c.expireFiles(ctx)
 	c.expireMaintenance(ctx)
+	c.recordSilentDisks(ctx)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))

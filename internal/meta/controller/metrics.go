@@ -107,6 +107,7 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"reclaim_overdue_disks", "Disks that may have bytes of files that were deleted longer ago than the deadline.", uint64(status.Reclaim.GetOverdueDiskCount())},
 		{"reclaim_absent_disks", "Disks that erase nothing, because they are failed, missing or unreachable.", uint64(status.Reclaim.GetAbsentDiskCount())},
 		{"reclaim_unknown_disks", "Disks on which the age of the oldest unerased delete is unknown.", uint64(status.Reclaim.GetUnknownDiskCount())},
+		{"reclaim_removed_disks", "Disks that have left the cluster, and whose wipe is not confirmed.", uint64(len(status.Reclaim.GetRemovedDisks()))},
 		{"retired_replicas", "Replicas that are retired or out of service, and still on a disk.", uint64(status.Reclaim.GetClosedReplicaCount())},
 		{"stuck_drains", "Draining servers none of whose replicas can move.", stuckDrainCount},
 		{"moves", "Replicas that are being moved or replaced.", uint64(status.MoveCount)},

@@ -7,51 +7,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
-func TestReclaimStatusCountsAbsentAndSilentDisks(t *testing.T) {
-	newServer := func(isReachable bool, disks ...*protocol.DiskDetail) *protocol.ServerStatus {
-		return &protocol.ServerStatus{Location: &protocol.Location{Address: "server"}, Reachable: isReachable, Disks: disks}
-	}
-	servers := []*protocol.ServerStatus{
-		newServer(true, &protocol.DiskDetail{Id: 1, Path: "/current"}, &protocol.DiskDetail{Id: 2, Missing: true}),
-		newServer(false, &protocol.DiskDetail{Id: 3, Path: "/absent"}),
-	}
-	reports := map[uint64]*protocol.ReclaimReport{1: {ErasedBeforeUnixMilli: 99_000}, 3: {ErasedBeforeUnixMilli: 50_000}}
-	summarize := func(deadline time.Duration) *protocol.ReclaimStatus {
-		return summarizeReclaim(servers, time.UnixMilli(100_000), deadline, func(_ uint32, disk uint64) *protocol.ReclaimReport { return reports[disk] })
-	}
-	require.Equal(t, &protocol.ReclaimStatus{
-		DeadlineMilliseconds: 60_000, OldestAgeMilliseconds: 50_000, OldestDisk: "server /absent", Obstacle: "it is absent", AbsentDiskCount: 1,
-	}, summarize(time.Minute))
-	require.EqualValues(t, 1, summarize(10*time.Second).OverdueDiskCount)
-
-	servers[1].Reachable = true
-	require.EqualValues(t, 50_000, summarize(time.Minute).ErasedBeforeUnixMilli)
-
-	for _, report := range []*protocol.ReclaimReport{nil, {TrackedSinceUnixMilli: 50_000}} {
-		reports[3] = report
-		status := summarize(10 * time.Second)
-		require.Zero(t, status.ErasedBeforeUnixMilli)
-		require.EqualValues(t, 1, status.UnknownDiskCount)
-		require.Equal(t, report != nil, status.OverdueDiskCount == 1)
-	}
+func newReportedDisk(path string, erasedBefore int64) reclaimDisk {
+	return reclaimDisk{address: "server", path: path, erasedBefore: erasedBefore, report: &protocol.ReclaimReport{ErasedBeforeUnixMilli: erasedBefore}}
 }
 
-// A shard with a file that was deleted at 40 s is rebuilt on disk 2 after its report of 50 s. Disk 1 then erases that stripe.
+// summarizeWithCurrentDisk summarizes other and a disk that is 1 s old, at 100 s.
+func summarizeWithCurrentDisk(other reclaimDisk, deadline time.Duration) *protocol.ReclaimStatus {
+	return summarizeReclaim([]reclaimDisk{newReportedDisk("/current", 99_000), other}, time.UnixMilli(100_000), deadline)
+}
+
 func TestAbsentDiskGivesNoErasureTime(t *testing.T) {
-	reports := map[uint64]*protocol.ReclaimReport{1: {ErasedBeforeUnixMilli: 99_000}, 2: {ErasedBeforeUnixMilli: 50_000}}
-	for name, absent := range map[string]*protocol.ServerStatus{
-		"unreachable": {Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target"}}},
-		"missing":     {Reachable: true, Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target", Missing: true}}},
-		"failed":      {Reachable: true, Disks: []*protocol.DiskDetail{{Id: 2, Path: "/target", Health: protocol.DiskHealth_DISK_HEALTH_FAILED}}},
+	disk := newReportedDisk("/absent", 50_000)
+	require.EqualValues(t, 50_000, summarizeWithCurrentDisk(disk, time.Minute).ErasedBeforeUnixMilli)
+	disk.isAbsent = true
+	require.Equal(t, &protocol.ReclaimStatus{
+		DeadlineMilliseconds: 60_000, OldestAgeMilliseconds: 50_000, OldestDisk: "server /absent", Obstacle: "it is absent", AbsentDiskCount: 1,
+	}, summarizeWithCurrentDisk(disk, time.Minute))
+	require.EqualValues(t, 1, summarizeWithCurrentDisk(disk, 10*time.Second).OverdueDiskCount)
+}
+
+func TestDiskWithoutAnErasureTimeIsUnknownAndBecomesOverdue(t *testing.T) {
+	for name, disk := range map[string]reclaimDisk{
+		"no report":           {silence: metadata.SilentDisk{StartUnixMilli: 50_000}},
+		"old garbage":         {report: &protocol.ReclaimReport{TrackedSinceUnixMilli: 50_000}},
+		"former registration": {report: &protocol.ReclaimReport{ErasedBeforeUnixMilli: 50_000}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			servers := []*protocol.ServerStatus{{Reachable: true, Disks: []*protocol.DiskDetail{{Id: 1, Path: "/source"}}}, absent}
-			status := summarizeReclaim(servers, time.UnixMilli(100_000), 10*time.Second, func(_ uint32, disk uint64) *protocol.ReclaimReport { return reports[disk] })
-			require.Zero(t, status.ErasedBeforeUnixMilli)
-			require.EqualValues(t, 1, status.AbsentDiskCount)
-			require.EqualValues(t, 1, status.OverdueDiskCount)
-		})
+		status := summarizeWithCurrentDisk(disk, time.Minute)
+		require.Zero(t, status.ErasedBeforeUnixMilli, name)
+		require.Zero(t, status.OverdueDiskCount, name)
+		require.EqualValues(t, 1, status.UnknownDiskCount, name)
+		require.EqualValues(t, 1, summarizeWithCurrentDisk(disk, 10*time.Second).OverdueDiskCount, name)
 	}
 }

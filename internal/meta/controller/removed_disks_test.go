@@ -2,7 +2,6 @@ package controller
 
 import (
 	"log/slog"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
-func TestRemovalOfADiskIsLogged(t *testing.T) {
+func TestRemovalOfADiskIsInTheStatus(t *testing.T) {
 	for name, removeDisk := range map[string]func(*metadatatest.Cluster){
 		"replaced disk": func(c *metadatatest.Cluster) { c.Restart(4, true) },
 		"removed server": func(c *metadatatest.Cluster) {
@@ -24,7 +23,8 @@ func TestRemovalOfADiskIsLogged(t *testing.T) {
 		},
 		"reused address": func(c *metadatatest.Cluster) {
 			c.Register(&protocol.RegisterRequest{
-				Location: c.State.Server(4).Location, ProcessId: []byte("new-process-0001"), ObservedIndex: c.Index(), Disks: []*protocol.DiskStatus{{Disk: 0xabcdef, CapacityBytes: 1 << 30}},
+				Location: c.Server(4).Location, ProcessId: []byte("new-process-0001"), ObservedIndex: c.Index(), MaxClusterVersion: uint32(c.ClusterVersion()),
+				Disks: []*protocol.DiskStatus{{Disk: 0xabcdef, CapacityBytes: 1 << 30}},
 			})
 		},
 		"dropped last replica": func(c *metadatatest.Cluster) {
@@ -35,20 +35,40 @@ func TestRemovalOfADiskIsLogged(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var output strings.Builder
 			c := metadatatest.New(t)
-			_, err := New(Config{}, c.State, c, func(uint32) bool { return true }, node.Environment{
-				Version: new(version.Active), Logger: slog.New(slog.NewTextHandler(&output, nil)), Metrics: prometheus.NewRegistry(), RPC: rpc.NewServer("test", nil),
+			controller, err := New(Config{}, c.State, c, func(uint32) bool { return true }, node.Environment{
+				Version: new(version.Active), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), RPC: rpc.NewServer("test", nil),
 			})
 			require.NoError(t, err)
 			c.AddServers(4, 1<<30)
+			c.RaiseVersion()
 			c.Restart(4, false)
-			require.Empty(t, output.String())
+			require.Empty(t, controller.describeReclaim(nil).RemovedDisks)
 
-			disk := c.State.Server(4).Disks[0].ID
+			expected := &protocol.RemovedDisk{Id: c.Server(4).Disks[0].ID, Address: c.Server(4).Location.Address}
 			removeDisk(c)
-			require.Equal(t, 1, strings.Count(output.String(), "may still hold deleted files"), output.String())
-			require.Contains(t, output.String(), "disk="+formatDisk(disk))
+			require.Equal(t, []*protocol.RemovedDisk{expected}, controller.describeReclaim(nil).RemovedDisks)
 		})
+	}
+}
+
+func TestUnreachableMissingAndFailedDisksAreAbsent(t *testing.T) {
+	s := newSimulation(t, 3)
+	for name, test := range map[string]struct {
+		isReachable bool
+		disk        *protocol.DiskDetail
+		expected    []bool
+	}{
+		"present":           {true, &protocol.DiskDetail{Id: 2, Path: "/disk"}, []bool{false}},
+		"unreachable":       {false, &protocol.DiskDetail{Id: 2, Path: "/disk"}, []bool{true}},
+		"missing":           {true, &protocol.DiskDetail{Id: 2, Path: "/disk", Missing: true}, []bool{true}},
+		"failed":            {true, &protocol.DiskDetail{Id: 2, Path: "/disk", Health: protocol.DiskHealth_DISK_HEALTH_FAILED}, []bool{true}},
+		"missing and empty": {true, &protocol.DiskDetail{Id: 2, Missing: true}, nil},
+	} {
+		var absences []bool
+		for _, disk := range s.controllers[0].listReclaimDisks([]*protocol.ServerStatus{{Id: 1, Reachable: test.isReachable, Disks: []*protocol.DiskDetail{test.disk}}}) {
+			absences = append(absences, disk.isAbsent)
+		}
+		require.Equal(t, test.expected, absences, name)
 	}
 }

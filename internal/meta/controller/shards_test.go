@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const testShardBytes = 1 << 20
@@ -108,4 +109,34 @@ func TestCompactionRequestsOneMoreEncoding(t *testing.T) {
 	response, err = c.controller.compact(t.Context(), &protocol.CompactRequest{Targets: response.Targets})
 	require.NoError(t, err)
 	require.Empty(t, response.Targets, "later deletes must not prolong the pass")
+}
+
+func TestPlanOfARebalanceHasTheMovesOfShards(t *testing.T) {
+	c := newEncodedCluster(t)
+	for range 2 { // Each new group has the members of the first.
+		volume := c.CreateVolume(1, 1, 2, 3)
+		c.Save(volume, 1)
+		c.Seal(volume)
+		require.NoError(t, c.TryBeginStripe(volume, 0, testShardBytes, 7, 8, 9, 10, 11, 12))
+		require.NoError(t, c.TryActivate(volume, c.Volume(volume).PendingStripe, 1))
+	}
+	for server := uint32(7); server <= 12; server++ {
+		c.ReportShards(server)
+	}
+	plan, err := c.controller.rebalance(t.Context(), &protocol.RebalanceRequest{DryRun: true})
+	require.NoError(t, err)
+	require.NotEmpty(t, plan.Moves)
+	for _, move := range plan.Moves {
+		require.NotZero(t, move.Group)
+		require.EqualValues(t, testShardBytes, move.SizeBytes)
+	}
+}
+
+func TestListingsOfAnEncodedVolumeAreNoLargerThanThoseOfReplicas(t *testing.T) {
+	c := newEncodedCluster(t)
+	replicatedBytes, encodedBytes := 3*c.EncodeVolume(c.Volume(2)).SizeVT(), 3*c.EncodeVolume(c.Volume(1)).SizeVT()
+	require.Positive(t, replicatedBytes)
+	knownbug.ExpectFailure(t, "A restart of all volume servers loads more metadata in an encoded cluster", func(t require.TestingT) {
+		require.InEpsilon(t, replicatedBytes, encodedBytes, 0.1)
+	})
 }

@@ -64,13 +64,18 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 		Reachable: c.health.isReachable(server.ID), Draining: server.Draining, MaintenanceEndUnix: server.MaintenanceEndUnix,
 		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
 	}
+	heartbeat := c.state.LastHeartbeat(server.ID)
 	for _, disk := range c.state.ListDiskConditions(server) {
-		reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID)
+		reported, erasedBefore := findDiskStatus(heartbeat, disk.ID), int64(0)
+		if heartbeat.GetRegistration() >= server.Registration { // Otherwise the report may be of another copy of the disk.
+			erasedBefore = reported.GetReclaim().GetErasedBeforeUnixMilli()
+		}
 		freeBytes := scheduler.GetFreeBytes(c.state, server.ID, disk.Disk) // It can exceed the capacity, which is recorded less often.
 		described.Disks = append(described.Disks, &protocol.DiskDetail{
 			Id: disk.ID, CapacityBytes: max(disk.CapacityBytes, freeBytes), FreeBytes: freeBytes,
 			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
 			Path: disk.Path, Health: disk.Health, Reason: disk.Reason, UnknownBytes: reported.GetUnknownBytes(), ShardCount: uint32(disk.ShardCount),
+			ErasedBeforeUnixMilli: erasedBefore,
 		})
 	}
 	return described

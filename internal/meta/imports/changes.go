@@ -87,6 +87,8 @@ func (s *Service) serveChangeImport(ctx context.Context, request *protocol.Chang
 	}
 	response := &protocol.ChangeImportResponse{LastPart: result.LastPart, ExpiresAtUnix: request.ExpiresAtUnix}
 	switch batch := result.Batch; request.Action {
+	case protocol.ChangeImportRequest_OPEN:
+		response.RestartCount = new(s.getRestartCount())
 	case protocol.ChangeImportRequest_GRANT_KEYS:
 		response.Batch = batch.String()
 		response.Token = s.config.IssueUploadToken(batch.Volume, batch.BaseKey, time.Now().Add(TokenLifetime))
@@ -140,13 +142,32 @@ func (s *Service) checkImportChange(ctx context.Context, read Read, request *pro
 	case request.BypassesMap && state.CheckFinalized() != nil:
 		return rpc.Errorf(rpc.InvalidArgument, "%w", metadata.ErrNotFinalized)
 	case request.Action != protocol.ChangeImportRequest_OPEN:
-		return nil
+		return s.checkRestartCount(ctx, request)
 	}
 	described, err := s.getImport(ctx, read, request.Source)
 	if err == nil {
 		_, err = importphase.Classify(request.Source, described).Decide(importphase.Import)
 	}
 	return cmp.Or(err, s.config.State.GetImportPhase().CheckImporter())
+}
+
+func (s *Service) getRestartCount() uint64 { return uint64(s.config.State.GetLastRestart().GetCount()) }
+
+// checkRestartCount ends a session that began before a restart of a metadata majority. Their disks may be copies that lack
+// commits of its files, and no replica repeats an upload to an import volume, so its map could refer to files that get 404.
+func (s *Service) checkRestartCount(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	if request.RestartCount == nil {
+		return nil
+	}
+	if request.Action == protocol.ChangeImportRequest_PUBLISH { // The refusal of other actions only saves work.
+		if err := s.config.CatchUp(ctx); err != nil {
+			return err
+		}
+	}
+	if s.getRestartCount() > *request.RestartCount {
+		return rpc.Errorf(rpc.Conflict, "a majority of the metadata nodes has restarted since the importer opened volume %d", request.Source)
+	}
+	return nil
 }
 
 func (s *Service) countReachableReplicas(id uint32) (replicaCount int) {

@@ -2,7 +2,10 @@ package imports
 
 import (
 	"context"
+	"math"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -108,13 +111,22 @@ func (s *Service) LookUp(ctx context.Context, read Read, id fileid.ID, isFile bo
 	}
 	ctx, cancel := context.WithDeadline(ctx, read.Deadline())
 	defer cancel()
-	_, err = protocol.Get.CallHedged(ctx, &s.hedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(id)})
-	if rpc.CodeOf(err).IsNodeSpecific() {
+	_, err = protocol.Get.CallHedged(ctx, &s.hedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(id), ReadToken: s.signLookupToken(id, imported.State.GetClass())})
+	if code := rpc.CodeOf(err); code.IsNodeSpecific() || code == rpc.Unauthenticated { // The read key may just have been replaced.
 		return nil, rpc.Errorf(rpc.Unavailable, "look up file %s at a volume server: %v", id, err)
 	} else if err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// signLookupToken returns "" unless class is private. The token goes only to volume servers, and depends on no clock.
+func (s *Service) signLookupToken(id fileid.ID, class *protocol.VolumeClass) string {
+	if !class.GetIsPrivate() {
+		return ""
+	}
+	readKey := s.config.State.Collections().Find(class.Collection).GetReadKey()
+	return collection.SignReadToken(readKey, collection.ReadClaims{ID: id, ExpiresAt: time.Unix(math.MaxUint32, 0)})
 }
 
 func (s *Service) locateImport(ctx context.Context, read Read, source uint32, imported *protocol.LookupImportResponse, action importphase.Action) (*protocol.LookupResponse, error) {

@@ -36,6 +36,10 @@ const (
 	ConfigureServer_SET_MAINTENANCE ConfigureServer_Action = 4
 	// Ends the maintenance unless its end is after time_unix.
 	ConfigureServer_EXPIRE_MAINTENANCE ConfigureServer_Action = 5
+	// From cluster version 4 on. Adds each of silent_disks, or sets its time if it has none. A time of 0 removes it, unless it has left its server.
+	ConfigureServer_RECORD_SILENT_DISKS ConfigureServer_Action = 6
+	// Removes the records of silent_disks.
+	ConfigureServer_CONFIRM_WIPED ConfigureServer_Action = 7
 )
 
 // Enum value maps for ConfigureServer_Action.
@@ -47,14 +51,18 @@ var (
 		3: "REMOVE",
 		4: "SET_MAINTENANCE",
 		5: "EXPIRE_MAINTENANCE",
+		6: "RECORD_SILENT_DISKS",
+		7: "CONFIRM_WIPED",
 	}
 	ConfigureServer_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"DRAIN":              1,
-		"UNDRAIN":            2,
-		"REMOVE":             3,
-		"SET_MAINTENANCE":    4,
-		"EXPIRE_MAINTENANCE": 5,
+		"ACTION_UNSPECIFIED":  0,
+		"DRAIN":               1,
+		"UNDRAIN":             2,
+		"REMOVE":              3,
+		"SET_MAINTENANCE":     4,
+		"EXPIRE_MAINTENANCE":  5,
+		"RECORD_SILENT_DISKS": 6,
+		"CONFIRM_WIPED":       7,
 	}
 )
 
@@ -190,7 +198,7 @@ func (x VolumeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VolumeChange_Action.Descriptor instead.
 func (VolumeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type DeclareLoss_Step int32
@@ -245,7 +253,7 @@ func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeclareLoss_Step.Descriptor instead.
 func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type GroupChange_Action int32
@@ -299,7 +307,7 @@ func (x GroupChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Action.Descriptor instead.
 func (GroupChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
@@ -1137,8 +1145,9 @@ type ConfigureServer struct {
 	// The disk to drain or undrain; 0 means the whole server.
 	Disk uint64 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The maintenance actions have these instead of server.
-	MaintainedServers []uint32 `protobuf:"varint,4,rep,packed,name=maintained_servers,json=maintainedServers,proto3" json:"maintained_servers,omitempty"`
-	TimeUnix          int64    `protobuf:"varint,5,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	MaintainedServers []uint32            `protobuf:"varint,4,rep,packed,name=maintained_servers,json=maintainedServers,proto3" json:"maintained_servers,omitempty"`
+	TimeUnix          int64               `protobuf:"varint,5,opt,name=time_unix,json=timeUnix,proto3" json:"time_unix,omitempty"`
+	SilentDisks       []*SilentDiskChange `protobuf:"bytes,6,rep,name=silent_disks,json=silentDisks,proto3" json:"silent_disks,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1208,6 +1217,74 @@ func (x *ConfigureServer) GetTimeUnix() int64 {
 	return 0
 }
 
+func (x *ConfigureServer) GetSilentDisks() []*SilentDiskChange {
+	if x != nil {
+		return x.SilentDisks
+	}
+	return nil
+}
+
+// SilentDiskChange names an element of Server.SilentDisks.
+type SilentDiskChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Server         uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	Disk           uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	StartUnixMilli int64                  `protobuf:"varint,3,opt,name=start_unix_milli,json=startUnixMilli,proto3" json:"start_unix_milli,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SilentDiskChange) Reset() {
+	*x = SilentDiskChange{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentDiskChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentDiskChange) ProtoMessage() {}
+
+func (x *SilentDiskChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentDiskChange.ProtoReflect.Descriptor instead.
+func (*SilentDiskChange) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SilentDiskChange) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *SilentDiskChange) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *SilentDiskChange) GetStartUnixMilli() int64 {
+	if x != nil {
+		return x.StartUnixMilli
+	}
+	return 0
+}
+
 // CreateVolumes creates volumes with consecutive ids. Its result is a CreateResult.
 type CreateVolumes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1221,7 +1298,7 @@ type CreateVolumes struct {
 
 func (x *CreateVolumes) Reset() {
 	*x = CreateVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1310,7 @@ func (x *CreateVolumes) String() string {
 func (*CreateVolumes) ProtoMessage() {}
 
 func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1323,7 @@ func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumes.ProtoReflect.Descriptor instead.
 func (*CreateVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateVolumes) GetExpectedNextVolume() uint32 {
@@ -1276,7 +1353,7 @@ type NewVolume struct {
 
 func (x *NewVolume) Reset() {
 	*x = NewVolume{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1365,7 @@ func (x *NewVolume) String() string {
 func (*NewVolume) ProtoMessage() {}
 
 func (x *NewVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1378,7 @@ func (x *NewVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewVolume.ProtoReflect.Descriptor instead.
 func (*NewVolume) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NewVolume) GetSecret() []byte {
@@ -1347,7 +1424,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1436,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1449,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Placement) GetServer() uint32 {
@@ -1417,7 +1494,7 @@ type GrantKeyRanges struct {
 
 func (x *GrantKeyRanges) Reset() {
 	*x = GrantKeyRanges{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1506,7 @@ func (x *GrantKeyRanges) String() string {
 func (*GrantKeyRanges) ProtoMessage() {}
 
 func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1519,7 @@ func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantKeyRanges.ProtoReflect.Descriptor instead.
 func (*GrantKeyRanges) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GrantKeyRanges) GetRequests() []*KeyRequest {
@@ -1478,7 +1555,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1567,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1580,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyRequest) GetVolume() uint32 {
@@ -1542,7 +1619,7 @@ type ChangeVolumes struct {
 
 func (x *ChangeVolumes) Reset() {
 	*x = ChangeVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1631,7 @@ func (x *ChangeVolumes) String() string {
 func (*ChangeVolumes) ProtoMessage() {}
 
 func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1644,7 @@ func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVolumes.ProtoReflect.Descriptor instead.
 func (*ChangeVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeVolumes) GetChanges() []*VolumeChange {
@@ -1604,7 +1681,9 @@ type VolumeChange struct {
 	// With LIMIT_EXPIRY.
 	Expiry *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// With ADD_REPLICA, it needs an active stripe that is not retiring. From cluster version 4 on.
-	IsIndex       bool          `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
+	IsIndex bool `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
+	// With ADD_REPLICA: an operator requested the move. It has no effect below cluster version 4.
+	IsPinned      bool          `protobuf:"varint,16,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	Stripe        *StripeChange `protobuf:"bytes,71,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1612,7 +1691,7 @@ type VolumeChange struct {
 
 func (x *VolumeChange) Reset() {
 	*x = VolumeChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1703,7 @@ func (x *VolumeChange) String() string {
 func (*VolumeChange) ProtoMessage() {}
 
 func (x *VolumeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1716,7 @@ func (x *VolumeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeChange.ProtoReflect.Descriptor instead.
 func (*VolumeChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VolumeChange) GetAction() VolumeChange_Action {
@@ -1724,6 +1803,13 @@ func (x *VolumeChange) GetIsIndex() bool {
 	return false
 }
 
+func (x *VolumeChange) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
 func (x *VolumeChange) GetStripe() *StripeChange {
 	if x != nil {
 		return x.Stripe
@@ -1749,7 +1835,7 @@ type ConfigureCluster struct {
 
 func (x *ConfigureCluster) Reset() {
 	*x = ConfigureCluster{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1847,7 @@ func (x *ConfigureCluster) String() string {
 func (*ConfigureCluster) ProtoMessage() {}
 
 func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1860,7 @@ func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCluster.ProtoReflect.Descriptor instead.
 func (*ConfigureCluster) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigureCluster) GetCompactionPaused() bool {
@@ -1836,7 +1922,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1934,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1947,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaiseVersion) GetClusterVersion() uint32 {
@@ -1904,7 +1990,7 @@ type ConfigureImports struct {
 
 func (x *ConfigureImports) Reset() {
 	*x = ConfigureImports{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2002,7 @@ func (x *ConfigureImports) String() string {
 func (*ConfigureImports) ProtoMessage() {}
 
 func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2015,7 @@ func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureImports.ProtoReflect.Descriptor instead.
 func (*ConfigureImports) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfigureImports) GetRequest() *protocol.ConfigureImportsRequest {
@@ -1958,7 +2044,7 @@ type ConfigureCollection struct {
 
 func (x *ConfigureCollection) Reset() {
 	*x = ConfigureCollection{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2056,7 @@ func (x *ConfigureCollection) String() string {
 func (*ConfigureCollection) ProtoMessage() {}
 
 func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2069,7 @@ func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCollection.ProtoReflect.Descriptor instead.
 func (*ConfigureCollection) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigureCollection) GetRequest() *protocol.ConfigureCollectionRequest {
@@ -2012,7 +2098,7 @@ type ChangeImport struct {
 
 func (x *ChangeImport) Reset() {
 	*x = ChangeImport{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2110,7 @@ func (x *ChangeImport) String() string {
 func (*ChangeImport) ProtoMessage() {}
 
 func (x *ChangeImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2123,7 @@ func (x *ChangeImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeImport.ProtoReflect.Descriptor instead.
 func (*ChangeImport) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeImport) GetRequest() *protocol.ChangeImportRequest {
@@ -2064,7 +2150,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2162,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2175,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordBackup) GetRecord() *protocol.BackupRecord {
@@ -2111,7 +2197,7 @@ type ChangeRestore struct {
 
 func (x *ChangeRestore) Reset() {
 	*x = ChangeRestore{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2209,7 @@ func (x *ChangeRestore) String() string {
 func (*ChangeRestore) ProtoMessage() {}
 
 func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2222,7 @@ func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRestore.ProtoReflect.Descriptor instead.
 func (*ChangeRestore) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeRestore) GetRequest() *protocol.ChangeRestoreRequest {
@@ -2167,7 +2253,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2265,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2278,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -2230,7 +2316,7 @@ type DeclareLoss struct {
 
 func (x *DeclareLoss) Reset() {
 	*x = DeclareLoss{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2328,7 @@ func (x *DeclareLoss) String() string {
 func (*DeclareLoss) ProtoMessage() {}
 
 func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2341,7 @@ func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
 func (*DeclareLoss) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeclareLoss) GetStep() DeclareLoss_Step {
@@ -2303,7 +2389,7 @@ type StripeChange struct {
 
 func (x *StripeChange) Reset() {
 	*x = StripeChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2401,7 @@ func (x *StripeChange) String() string {
 func (*StripeChange) ProtoMessage() {}
 
 func (x *StripeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2414,7 @@ func (x *StripeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeChange.ProtoReflect.Descriptor instead.
 func (*StripeChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StripeChange) GetId() []byte {
@@ -2403,7 +2489,7 @@ type FinishStripe struct {
 
 func (x *FinishStripe) Reset() {
 	*x = FinishStripe{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2501,7 @@ func (x *FinishStripe) String() string {
 func (*FinishStripe) ProtoMessage() {}
 
 func (x *FinishStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2514,7 @@ func (x *FinishStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishStripe.ProtoReflect.Descriptor instead.
 func (*FinishStripe) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinishStripe) GetVolume() uint32 {
@@ -2485,7 +2571,7 @@ type ChangeGroups struct {
 
 func (x *ChangeGroups) Reset() {
 	*x = ChangeGroups{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2583,7 @@ func (x *ChangeGroups) String() string {
 func (*ChangeGroups) ProtoMessage() {}
 
 func (x *ChangeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2596,7 @@ func (x *ChangeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroups.ProtoReflect.Descriptor instead.
 func (*ChangeGroups) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeGroups) GetChanges() []*GroupChange {
@@ -2541,7 +2627,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2639,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2652,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupChange) GetAction() GroupChange_Action {
@@ -2664,13 +2750,14 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"heartbeats\x18\x01 \x03(\v2!.smalti.protocol.HeartbeatRequestR\n" +
 	"heartbeats\"L\n" +
 	"\x0eRegisterServer\x12:\n" +
-	"\arequest\x18\x01 \x01(\v2 .smalti.protocol.RegisterRequestR\arequest\"\xbd\x02\n" +
+	"\arequest\x18\x01 \x01(\v2 .smalti.protocol.RegisterRequestR\arequest\"\xb0\x03\n" +
 	"\x0fConfigureServer\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.smalti.metadata.ConfigureServer.ActionR\x06action\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12-\n" +
 	"\x12maintained_servers\x18\x04 \x03(\rR\x11maintainedServers\x12\x1b\n" +
-	"\ttime_unix\x18\x05 \x01(\x03R\btimeUnix\"q\n" +
+	"\ttime_unix\x18\x05 \x01(\x03R\btimeUnix\x12D\n" +
+	"\fsilent_disks\x18\x06 \x03(\v2!.smalti.metadata.SilentDiskChangeR\vsilentDisks\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\v\n" +
@@ -2678,7 +2765,13 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
 	"\x06REMOVE\x10\x03\x12\x13\n" +
 	"\x0fSET_MAINTENANCE\x10\x04\x12\x16\n" +
-	"\x12EXPIRE_MAINTENANCE\x10\x05\"w\n" +
+	"\x12EXPIRE_MAINTENANCE\x10\x05\x12\x17\n" +
+	"\x13RECORD_SILENT_DISKS\x10\x06\x12\x11\n" +
+	"\rCONFIRM_WIPED\x10\a\"h\n" +
+	"\x10SilentDiskChange\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\rR\x06server\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12(\n" +
+	"\x10start_unix_milli\x18\x03 \x01(\x03R\x0estartUnixMilli\"w\n" +
 	"\rCreateVolumes\x120\n" +
 	"\x14expected_next_volume\x18\x01 \x01(\rR\x12expectedNextVolume\x124\n" +
 	"\avolumes\x18\x02 \x03(\v2\x1a.smalti.metadata.NewVolumeR\avolumes\"\xb9\x01\n" +
@@ -2704,7 +2797,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\xbf\x06\n" +
+	"\x1c_expected_started_move_count\"\xdc\x06\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -2718,7 +2811,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rretained_keys\x18\x0f \x03(\rR\fretainedKeys\x12\x1e\n" +
 	"\vis_map_lost\x18< \x01(\bR\tisMapLost\x123\n" +
 	"\x06expiry\x182 \x01(\v2\x1b.smalti.protocol.ExpiryMarkR\x06expiry\x12\x19\n" +
-	"\bis_index\x18F \x01(\bR\aisIndex\x125\n" +
+	"\bis_index\x18F \x01(\bR\aisIndex\x12\x1b\n" +
+	"\tis_pinned\x18\x10 \x01(\bR\bisPinned\x125\n" +
 	"\x06stripe\x18G \x01(\v2\x1d.smalti.metadata.StripeChangeR\x06stripe\"\xb3\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
@@ -2832,7 +2926,7 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
@@ -2848,36 +2942,37 @@ var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(*Heartbeats)(nil),                          // 11: smalti.metadata.Heartbeats
 	(*RegisterServer)(nil),                      // 12: smalti.metadata.RegisterServer
 	(*ConfigureServer)(nil),                     // 13: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),                       // 14: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                           // 15: smalti.metadata.NewVolume
-	(*Placement)(nil),                           // 16: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                      // 17: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                          // 18: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                       // 19: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                        // 20: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                    // 21: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                        // 22: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                    // 23: smalti.metadata.ConfigureImports
-	(*ConfigureCollection)(nil),                 // 24: smalti.metadata.ConfigureCollection
-	(*ChangeImport)(nil),                        // 25: smalti.metadata.ChangeImport
-	(*RecordBackup)(nil),                        // 26: smalti.metadata.RecordBackup
-	(*ChangeRestore)(nil),                       // 27: smalti.metadata.ChangeRestore
-	(*RecordRestart)(nil),                       // 28: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                         // 29: smalti.metadata.DeclareLoss
-	(*StripeChange)(nil),                        // 30: smalti.metadata.StripeChange
-	(*FinishStripe)(nil),                        // 31: smalti.metadata.FinishStripe
-	(*ChangeGroups)(nil),                        // 32: smalti.metadata.ChangeGroups
-	(*GroupChange)(nil),                         // 33: smalti.metadata.GroupChange
-	(*protocol.HeldKeys)(nil),                   // 34: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 35: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 36: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 37: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 38: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 39: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 40: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 41: smalti.protocol.ChangeImportRequest
-	(*protocol.BackupRecord)(nil),               // 42: smalti.protocol.BackupRecord
-	(*protocol.ChangeRestoreRequest)(nil),       // 43: smalti.protocol.ChangeRestoreRequest
+	(*SilentDiskChange)(nil),                    // 14: smalti.metadata.SilentDiskChange
+	(*CreateVolumes)(nil),                       // 15: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                           // 16: smalti.metadata.NewVolume
+	(*Placement)(nil),                           // 17: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                      // 18: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                          // 19: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                       // 20: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                        // 21: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                    // 22: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                        // 23: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                    // 24: smalti.metadata.ConfigureImports
+	(*ConfigureCollection)(nil),                 // 25: smalti.metadata.ConfigureCollection
+	(*ChangeImport)(nil),                        // 26: smalti.metadata.ChangeImport
+	(*RecordBackup)(nil),                        // 27: smalti.metadata.RecordBackup
+	(*ChangeRestore)(nil),                       // 28: smalti.metadata.ChangeRestore
+	(*RecordRestart)(nil),                       // 29: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 30: smalti.metadata.DeclareLoss
+	(*StripeChange)(nil),                        // 31: smalti.metadata.StripeChange
+	(*FinishStripe)(nil),                        // 32: smalti.metadata.FinishStripe
+	(*ChangeGroups)(nil),                        // 33: smalti.metadata.ChangeGroups
+	(*GroupChange)(nil),                         // 34: smalti.metadata.GroupChange
+	(*protocol.HeldKeys)(nil),                   // 35: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 36: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 37: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 38: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 39: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 40: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 41: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 42: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 43: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 44: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	7,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -2886,53 +2981,54 @@ var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	11, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
 	12, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
 	13, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
-	14, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
-	17, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
-	19, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
-	21, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	22, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	28, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	23, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	25, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	29, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	15, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
+	18, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
+	20, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
+	22, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
+	23, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	29, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	24, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	26, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	30, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
 	5,  // 15: smalti.metadata.Command.settle_membership:type_name -> smalti.metadata.SettleMembership
-	24, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
-	31, // 17: smalti.metadata.Command.finish_stripe:type_name -> smalti.metadata.FinishStripe
-	32, // 18: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
-	26, // 19: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
-	27, // 20: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
+	25, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
+	32, // 17: smalti.metadata.Command.finish_stripe:type_name -> smalti.metadata.FinishStripe
+	33, // 18: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
+	27, // 19: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
+	28, // 20: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
 	6,  // 21: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
-	34, // 22: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	35, // 22: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
 	10, // 23: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	35, // 24: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	36, // 25: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	36, // 24: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	37, // 25: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
 	0,  // 26: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	15, // 27: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	16, // 28: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	37, // 29: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	18, // 30: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	20, // 31: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 32: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	16, // 33: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	38, // 34: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	30, // 35: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
-	39, // 36: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	40, // 37: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	41, // 38: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	15, // 39: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	42, // 40: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
-	43, // 41: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
-	15, // 42: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
-	2,  // 43: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	16, // 44: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
-	33, // 45: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
-	3,  // 46: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
-	16, // 47: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	14, // 27: smalti.metadata.ConfigureServer.silent_disks:type_name -> smalti.metadata.SilentDiskChange
+	16, // 28: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	17, // 29: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	38, // 30: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	19, // 31: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	21, // 32: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 33: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	17, // 34: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	39, // 35: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	31, // 36: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
+	40, // 37: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	41, // 38: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	42, // 39: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	16, // 40: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	43, // 41: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	44, // 42: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	16, // 43: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 44: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	17, // 45: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
+	34, // 46: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
+	3,  // 47: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
+	17, // 48: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -2963,15 +3059,15 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_RecordBackup)(nil),
 		(*Command_ChangeRestore)(nil),
 	}
-	file_internal_meta_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_meta_metadata_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_meta_metadata_command_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_meta_metadata_command_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,6 +97,8 @@ type ReplicaPlacement struct {
 	IsWaived bool
 	// IsIndex is as in protocol.VolumeMember.
 	IsIndex bool
+	// IsPinned is set if an operator's move added the replica. No optional background move changes its volume.
+	IsPinned bool
 }
 
 // FindReplica returns the current replica with the given id, or nil.
@@ -157,6 +159,8 @@ type Server struct {
 	// Removed servers have no replicas, and are hidden until they register again.
 	Removed bool
 	Disks   []Disk
+	// SilentDisks may have deleted files, and do not report their age.
+	SilentDisks []SilentDisk
 }
 
 // Disk is the ordered state of one disk of a server.
@@ -248,7 +252,7 @@ func (s *Server) ReplicaDigest() (digest uint64) {
 
 func (s *Server) clone() *Server {
 	next := *s
-	next.Disks = slices.Clone(s.Disks)
+	next.Disks, next.SilentDisks = slices.Clone(s.Disks), slices.Clone(s.SilentDisks)
 	return &next
 }
 

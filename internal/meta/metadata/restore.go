@@ -135,6 +135,9 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 			Registration: ordered.Registration, RevocationSlot: ordered.RevocationSlot, Draining: ordered.Draining, Removed: ordered.Removed,
 			MaintenanceEndUnix: ordered.MaintenanceEndUnix, GroupSlot: ordered.GroupSlot,
 		}
+		for _, disk := range ordered.SilentDisks {
+			server.SilentDisks = append(server.SilentDisks, SilentDisk{ID: disk.Id, StartUnixMilli: disk.StartUnixMilli, IsRemoved: disk.IsRemoved})
+		}
 		for _, disk := range ordered.Disks {
 			server.Disks = append(server.Disks, Disk{
 				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,
@@ -260,6 +263,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		volume.Replicas[index] = ReplicaPlacement{
 			ID: replica.Id, Server: replica.Server, Disk: replica.Disk,
 			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived, IsIndex: replica.IsIndex,
+			IsPinned: replica.IsPinned,
 		}
 	}
 	return volume, nil

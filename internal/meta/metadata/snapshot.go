@@ -136,6 +136,9 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 		MaintenanceEndUnix: server.MaintenanceEndUnix, GroupSlot: server.GroupSlot,
 		RevocationSlot: server.RevocationSlot, Zone: server.Location.Zone,
 	}
+	for _, disk := range server.SilentDisks {
+		record.SilentDisks = append(record.SilentDisks, &SilentDiskRecord{Id: disk.ID, StartUnixMilli: disk.StartUnixMilli, IsRemoved: disk.IsRemoved})
+	}
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks, &DiskRecord{
 			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,

@@ -780,9 +780,10 @@ type OrderedServerRecord struct {
 	Disks          []*DiskRecord          `protobuf:"bytes,9,rep,name=disks,proto3" json:"disks,omitempty"`
 	RevocationSlot uint64                 `protobuf:"varint,10,opt,name=revocation_slot,json=revocationSlot,proto3" json:"revocation_slot,omitempty"`
 	// From cluster version 4 on.
-	Zone               string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
-	MaintenanceEndUnix int64  `protobuf:"varint,12,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
-	GroupSlot          uint64 `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
+	Zone               string              `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	MaintenanceEndUnix int64               `protobuf:"varint,12,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
+	GroupSlot          uint64              `protobuf:"varint,70,opt,name=group_slot,json=groupSlot,proto3" json:"group_slot,omitempty"`
+	SilentDisks        []*SilentDiskRecord `protobuf:"bytes,90,rep,name=silent_disks,json=silentDisks,proto3" json:"silent_disks,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -908,6 +909,73 @@ func (x *OrderedServerRecord) GetGroupSlot() uint64 {
 	return 0
 }
 
+func (x *OrderedServerRecord) GetSilentDisks() []*SilentDiskRecord {
+	if x != nil {
+		return x.SilentDisks
+	}
+	return nil
+}
+
+type SilentDiskRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartUnixMilli int64                  `protobuf:"varint,2,opt,name=start_unix_milli,json=startUnixMilli,proto3" json:"start_unix_milli,omitempty"`
+	IsRemoved      bool                   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SilentDiskRecord) Reset() {
+	*x = SilentDiskRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentDiskRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentDiskRecord) ProtoMessage() {}
+
+func (x *SilentDiskRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentDiskRecord.ProtoReflect.Descriptor instead.
+func (*SilentDiskRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SilentDiskRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SilentDiskRecord) GetStartUnixMilli() int64 {
+	if x != nil {
+		return x.StartUnixMilli
+	}
+	return 0
+}
+
+func (x *SilentDiskRecord) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 type DiskRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -928,7 +996,7 @@ type DiskRecord struct {
 
 func (x *DiskRecord) Reset() {
 	*x = DiskRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1008,7 @@ func (x *DiskRecord) String() string {
 func (*DiskRecord) ProtoMessage() {}
 
 func (x *DiskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1021,7 @@ func (x *DiskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRecord.ProtoReflect.Descriptor instead.
 func (*DiskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskRecord) GetId() uint64 {
@@ -1038,7 +1106,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1118,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1131,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
@@ -1094,7 +1162,7 @@ type FilesRecord struct {
 
 func (x *FilesRecord) Reset() {
 	*x = FilesRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1174,7 @@ func (x *FilesRecord) String() string {
 func (*FilesRecord) ProtoMessage() {}
 
 func (x *FilesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1187,7 @@ func (x *FilesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
 func (*FilesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FilesRecord) GetCommitted() []byte {
@@ -1161,7 +1229,7 @@ type TombstonesRecord struct {
 
 func (x *TombstonesRecord) Reset() {
 	*x = TombstonesRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1241,7 @@ func (x *TombstonesRecord) String() string {
 func (*TombstonesRecord) ProtoMessage() {}
 
 func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1254,7 @@ func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
 func (*TombstonesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TombstonesRecord) GetKeys() []uint32 {
@@ -1237,7 +1305,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1317,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1330,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -1472,7 +1540,7 @@ type RetainedKeysRecord struct {
 
 func (x *RetainedKeysRecord) Reset() {
 	*x = RetainedKeysRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1552,7 @@ func (x *RetainedKeysRecord) String() string {
 func (*RetainedKeysRecord) ProtoMessage() {}
 
 func (x *RetainedKeysRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1565,7 @@ func (x *RetainedKeysRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedKeysRecord.ProtoReflect.Descriptor instead.
 func (*RetainedKeysRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainedKeysRecord) GetReplica() uint32 {
@@ -1525,13 +1593,14 @@ type ReplicaRecord struct {
 	// From cluster version 4 on.
 	IsWaived      bool `protobuf:"varint,7,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	IsIndex       bool `protobuf:"varint,8,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
+	IsPinned      bool `protobuf:"varint,9,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1612,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1625,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -1615,6 +1684,13 @@ func (x *ReplicaRecord) GetIsIndex() bool {
 	return false
 }
 
+func (x *ReplicaRecord) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
 type HeldRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -1626,7 +1702,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1714,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1727,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -1699,7 +1775,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1787,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1800,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1851,7 +1927,7 @@ type StripeRecord struct {
 
 func (x *StripeRecord) Reset() {
 	*x = StripeRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1939,7 @@ func (x *StripeRecord) String() string {
 func (*StripeRecord) ProtoMessage() {}
 
 func (x *StripeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1952,7 @@ func (x *StripeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeRecord.ProtoReflect.Descriptor instead.
 func (*StripeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StripeRecord) GetId() []byte {
@@ -1963,7 +2039,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2051,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2064,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupRecord) GetEpoch() uint64 {
@@ -2031,7 +2107,7 @@ type ShardMemberRecord struct {
 
 func (x *ShardMemberRecord) Reset() {
 	*x = ShardMemberRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2119,7 @@ func (x *ShardMemberRecord) String() string {
 func (*ShardMemberRecord) ProtoMessage() {}
 
 func (x *ShardMemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2132,7 @@ func (x *ShardMemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMemberRecord.ProtoReflect.Descriptor instead.
 func (*ShardMemberRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardMemberRecord) GetIndex() uint32 {
@@ -2153,7 +2229,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
-	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xb8\x03\n" +
+	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xfe\x03\n" +
 	"\x13OrderedServerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -2170,7 +2246,13 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04zone\x18\v \x01(\tR\x04zone\x120\n" +
 	"\x14maintenance_end_unix\x18\f \x01(\x03R\x12maintenanceEndUnix\x12\x1d\n" +
 	"\n" +
-	"group_slot\x18F \x01(\x04R\tgroupSlot\"\xfe\x02\n" +
+	"group_slot\x18F \x01(\x04R\tgroupSlot\x12D\n" +
+	"\fsilent_disks\x18Z \x03(\v2!.smalti.metadata.SilentDiskRecordR\vsilentDisks\"k\n" +
+	"\x10SilentDiskRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x10start_unix_milli\x18\x02 \x01(\x03R\x0estartUnixMilli\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\xfe\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -2231,7 +2313,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x11attempt_time_unix\x18L \x01(\x03R\x0fattemptTimeUnix\"B\n" +
 	"\x12RetainedKeysRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\rR\x04keys\"\xe3\x01\n" +
+	"\x04keys\x18\x02 \x03(\rR\x04keys\"\x80\x02\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -2240,7 +2322,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\rR\breplaces\x12%\n" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12\x1b\n" +
 	"\tis_waived\x18\a \x01(\bR\bisWaived\x12\x19\n" +
-	"\bis_index\x18\b \x01(\bR\aisIndex\"V\n" +
+	"\bis_index\x18\b \x01(\bR\aisIndex\x12\x1b\n" +
+	"\tis_pinned\x18\t \x01(\bR\bisPinned\"V\n" +
 	"\n" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
@@ -2312,7 +2395,7 @@ func file_internal_meta_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(MigrationRecord)(0),              // 0: smalti.metadata.MigrationRecord
 	(DiskAdmission)(0),                // 1: smalti.metadata.DiskAdmission
@@ -2325,65 +2408,67 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*Withdrawal)(nil),                // 8: smalti.metadata.Withdrawal
 	(*ServerRecord)(nil),              // 9: smalti.metadata.ServerRecord
 	(*OrderedServerRecord)(nil),       // 10: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 11: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 12: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 13: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 14: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 15: smalti.metadata.OrderedVolumeRecord
-	(*RetainedKeysRecord)(nil),        // 16: smalti.metadata.RetainedKeysRecord
-	(*ReplicaRecord)(nil),             // 17: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 18: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 19: smalti.metadata.ReportRecord
-	(*StripeRecord)(nil),              // 20: smalti.metadata.StripeRecord
-	(*GroupRecord)(nil),               // 21: smalti.metadata.GroupRecord
-	(*ShardMemberRecord)(nil),         // 22: smalti.metadata.ShardMemberRecord
-	(*protocol.ImportSettings)(nil),   // 23: smalti.protocol.ImportSettings
-	(*protocol.Collection)(nil),       // 24: smalti.protocol.Collection
-	(*protocol.BackupRecord)(nil),     // 25: smalti.protocol.BackupRecord
-	(*protocol.ListedServer)(nil),     // 26: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 27: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 28: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 29: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 30: smalti.protocol.ImportState
-	(*protocol.VolumeClass)(nil),      // 31: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),       // 32: smalti.protocol.ExpiryMark
-	(*protocol.Membership)(nil),       // 33: smalti.protocol.Membership
+	(*SilentDiskRecord)(nil),          // 11: smalti.metadata.SilentDiskRecord
+	(*DiskRecord)(nil),                // 12: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 13: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 14: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 15: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 16: smalti.metadata.OrderedVolumeRecord
+	(*RetainedKeysRecord)(nil),        // 17: smalti.metadata.RetainedKeysRecord
+	(*ReplicaRecord)(nil),             // 18: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 19: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 20: smalti.metadata.ReportRecord
+	(*StripeRecord)(nil),              // 21: smalti.metadata.StripeRecord
+	(*GroupRecord)(nil),               // 22: smalti.metadata.GroupRecord
+	(*ShardMemberRecord)(nil),         // 23: smalti.metadata.ShardMemberRecord
+	(*protocol.ImportSettings)(nil),   // 24: smalti.protocol.ImportSettings
+	(*protocol.Collection)(nil),       // 25: smalti.protocol.Collection
+	(*protocol.BackupRecord)(nil),     // 26: smalti.protocol.BackupRecord
+	(*protocol.ListedServer)(nil),     // 27: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 28: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 29: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 30: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 31: smalti.protocol.ImportState
+	(*protocol.VolumeClass)(nil),      // 32: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),       // 33: smalti.protocol.ExpiryMark
+	(*protocol.Membership)(nil),       // 34: smalti.protocol.Membership
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	23, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	24, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
 	7,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
 	6,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
 	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	24, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
-	25, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
-	26, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	25, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
+	26, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
+	27, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
 	2,  // 10: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
 	10, // 11: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	27, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	11, // 13: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	1,  // 14: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	15, // 15: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	19, // 16: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	18, // 17: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	28, // 18: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	29, // 19: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	17, // 20: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	30, // 21: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	16, // 22: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
-	31, // 23: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
-	32, // 24: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	33, // 25: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
-	20, // 26: smalti.metadata.OrderedVolumeRecord.stripe:type_name -> smalti.metadata.StripeRecord
-	20, // 27: smalti.metadata.OrderedVolumeRecord.pending_stripe:type_name -> smalti.metadata.StripeRecord
-	22, // 28: smalti.metadata.GroupRecord.members:type_name -> smalti.metadata.ShardMemberRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	12, // 13: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	11, // 14: smalti.metadata.OrderedServerRecord.silent_disks:type_name -> smalti.metadata.SilentDiskRecord
+	1,  // 15: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	16, // 16: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	20, // 17: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	19, // 18: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	29, // 19: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	30, // 20: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	18, // 21: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	31, // 22: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	17, // 23: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
+	32, // 24: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
+	33, // 25: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	34, // 26: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
+	21, // 27: smalti.metadata.OrderedVolumeRecord.stripe:type_name -> smalti.metadata.StripeRecord
+	21, // 28: smalti.metadata.OrderedVolumeRecord.pending_stripe:type_name -> smalti.metadata.StripeRecord
+	23, // 29: smalti.metadata.GroupRecord.members:type_name -> smalti.metadata.ShardMemberRecord
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -2397,7 +2482,7 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_snapshot_proto_rawDesc), len(file_internal_meta_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,6 +122,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{
 			Id: replica.ID, Server: replica.Server, Disk: replica.Disk,
 			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived, IsIndex: replica.IsIndex,
+			IsPinned: replica.IsPinned,
 		}
 	}
 	return &e.ordered

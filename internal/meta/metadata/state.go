@@ -35,8 +35,6 @@ type Observer struct {
 	VolumeChanged func(slot uint64, previous, current *Volume)
 	// ServerChanged reports a registration or an operator's change, in slot order.
 	ServerChanged func(slot uint64, server *Server)
-	// DiskRemoved reports that a server no longer has a disk, in slot order. Another server may have acquired it.
-	DiskRemoved func(server *Server, disk uint64)
 	// The next three report commutative commands: in any order, maybe repeatedly,
 	// and maybe before the creation of the volume or server that they name.
 	FilesDeleted     func(slot uint64, files *DeleteFiles)

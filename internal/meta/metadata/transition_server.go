@@ -64,6 +64,9 @@ func (t transition) configureServer(command *ConfigureServer) error {
 	if command.Action == ConfigureServer_SET_MAINTENANCE || command.Action == ConfigureServer_EXPIRE_MAINTENANCE {
 		return t.setMaintenance(command)
 	}
+	if command.Action == ConfigureServer_RECORD_SILENT_DISKS || command.Action == ConfigureServer_CONFIRM_WIPED {
+		return t.changeSilentDisks(command)
+	}
 	previous := t.getServer(command.Server)
 	if previous == nil {
 		return fmt.Errorf("server %d: %w", command.Server, ErrUnknownServer)

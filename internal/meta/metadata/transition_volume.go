@@ -215,8 +215,10 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 			return newInvalidError("volume %d has no stripe for an index replica", volume.ID)
 		}
 		volume.State = max(volume.State, Draining)
-		return t.appendReplica(volume, change.Target,
-			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes, IsIndex: change.IsIndex})
+		return t.appendReplica(volume, change.Target, ReplicaPlacement{
+			KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes, IsIndex: change.IsIndex,
+			IsPinned: change.IsPinned && t.version.Get() >= version.Cluster4,
+		})
 	case VolumeChange_REMOVE_REPLICA:
 		if change.KeepsUncommitted && t.version.Get() >= version.Cluster2 {
 			t.keepUncommitted(volume)

@@ -110,7 +110,7 @@ func (s *Server) assessVolumes(summary *protocol.LossPlan) {
 		switch shardCount := counter.CountShards(volume); {
 		case survivorCount == 0 && shardCount == 0:
 			summary.LostVolumes = append(summary.LostVolumes, volume.ID)
-		case volume.Stripe != nil && !keepsFullReplica && shardCount < volume.Stripe.Group.Code.DataCount:
+		case volume.Stripe != nil && !keepsFullReplica && !replicaset.CanDecode(shardCount, volume.Stripe.Group.Code.DataCount):
 			summary.UndecodableVolumes = append(summary.UndecodableVolumes, volume.ID)
 		case survivorCount == 1:
 			summary.SingleReplicaVolumes = append(summary.SingleReplicaVolumes, volume.ID)

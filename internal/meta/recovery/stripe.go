@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // This file decides the stripe of a merged volume. Its description names the stripe, a manifest has the saved keys, and the
@@ -40,7 +41,7 @@ func findStripe(all []*protocol.Evidence, placement *protocol.Stripe) foundStrip
 }
 
 func (s foundStripe) isDecodable() bool {
-	return s.placement != nil && len(s.disks) >= int(s.placement.DataCount)
+	return s.placement != nil && replicaset.CanDecode(len(s.disks), int(s.placement.DataCount))
 }
 
 // addStripes follows addEvidence. It leaves the volume without a pending stripe, whose number stays issued.

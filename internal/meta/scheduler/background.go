@@ -108,12 +108,17 @@ func (v *volumePlanner) planBackgroundMove() {
 		}
 		return
 	}
-	if v.getMoveSummary().hasOutage || !v.admitsBackgroundMove() || !v.isSettled() {
+	if v.getMoveSummary().hasOutage || !v.admitsBackgroundMove() || !v.isSettled() || v.mayBePlacedByOperator() {
 		return
 	}
 	if !slices.ContainsFunc(v.Replicas, v.startConsolidatingMove) {
 		_ = slices.ContainsFunc(v.Replicas, v.startFillingMove)
 	}
+}
+
+// mayBePlacedByOperator reports whether an optional move could undo an "admin move". Before the finalize, those leave no record.
+func (v *volumePlanner) mayBePlacedByOperator() bool {
+	return v.state.CheckFinalized() != nil || slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.IsPinned })
 }
 
 // isSettled reports whether the volume has three intact replicas, and no other work.

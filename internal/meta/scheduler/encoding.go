@@ -15,6 +15,8 @@ const (
 	popularReadsPerHourInZones = 512
 	// coolingRestartInterval limits the commands for a volume that stays popular.
 	coolingRestartInterval = time.Hour
+	// minPopularReplicaTime covers the copies of a volume that returns to replicas, and the hour in which those report no reads yet.
+	minPopularReplicaTime = 3 * time.Hour
 	// maxCoolingStartCount is for one round. After a finalize, new epochs of all volumes at once would overflow the change feed.
 	maxCoolingStartCount = 64
 	// maxRevisitDelay exceeds a pass of the controller's sweep, which finds the volumes that are due later.
@@ -50,7 +52,11 @@ func (v *volumePlanner) planEncoding() {
 	case v.stripes.now.IsZero():
 		v.revisitAfter(retryDelay)
 	case v.Stripe != nil && v.needsFullReplicas():
-		v.addStripeChange(metadata.VolumeChange_RETIRE_STRIPE, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
+		coolingStart := v.stripes.now
+		if v.isPopular(2) {
+			coolingStart = coolingStart.Add(max(minPopularReplicaTime-v.config.EncodeAfter, 0))
+		}
+		v.addStripeChange(metadata.VolumeChange_RETIRE_STRIPE, &metadata.StripeChange{TimeUnix: coolingStart.Unix()})
 	case v.Stripe == nil && (v.CoolingStartUnix == 0 || v.isPopular(1) && v.getAge(v.CoolingStartUnix) > coolingRestartInterval):
 		if v.stripes.coolingCount++; v.stripes.coolingCount <= maxCoolingStartCount { // The sweep finds the others.
 			v.addStripeChange(metadata.VolumeChange_START_COOLING, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
@@ -124,7 +130,7 @@ func (v *volumePlanner) isStripeLost() bool {
 			lostCount++
 		}
 	}
-	return lostCount > group.Code.ParityCount
+	return !replicaset.CanDecode(group.Code.ShardCount()-lostCount, group.Code.DataCount)
 }
 
 // needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards, or has only

@@ -244,6 +244,21 @@ func TestPopularVolumeReturnsToFullReplicasOfFullSize(t *testing.T) {
 	require.Empty(t, f.planVolume())
 }
 
+func TestPopularVolumeIsNotEncodedBeforeItsNewReplicasHaveCountedReads(t *testing.T) {
+	f := newStripeFixture(t, 18, 6)
+	f.convert(24 * time.Hour)
+	f.config.EncodeAfter = time.Minute
+	f.reportReplicas(&protocol.ReplicaStatus{SizeBytes: indexSize, ReadsPerHour: 2048})
+	require.Equal(t, []string{"RETIRE_STRIPE"}, f.planVolume())
+	f.completeMoves()
+	require.Nil(t, f.Volume(f.volume).Stripe)
+	f.reportReplicas(&protocol.ReplicaStatus{SizeBytes: volumeSize})
+	f.now = f.now.Add(2 * time.Hour)
+	require.Empty(t, f.planVolume())
+	f.now = f.now.Add(time.Hour)
+	require.Equal(t, []string{"BEGIN_STRIPE"}, f.planVolume())
+}
+
 func TestGarbageOfTheActiveStripeStartsAnotherEncoding(t *testing.T) {
 	f := newStripeFixture(t, 18, 6)
 	f.convert(24 * time.Hour)
@@ -392,8 +407,16 @@ func TestRebalanceMovesMembersToNewServersAndEnds(t *testing.T) {
 	}
 	f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_UNDRAIN, Server: added})
 	f.reportAllShards()
+	dryRun := f.newPlanner()
+	dryRun.IgnoreJobLimits()
+	predicted := dryRun.PredictBalancingMoves()
+	require.NotEmpty(t, predicted)
+	require.EqualValues(t, added, predicted[0].TargetServer)
 	f.Apply(&metadata.ConfigureCluster{Rebalancing: new(true)})
-	require.NotZero(t, f.settleGroups())
+	require.InDelta(t, len(predicted), f.settleGroups(), 1)
+	dryRun = f.newPlanner()
+	dryRun.IgnoreJobLimits()
+	require.Empty(t, dryRun.PredictBalancingMoves())
 	require.InDelta(t, 20*6/9.0, f.Server(added).Disks[0].ShardCount, 2)
 	_, isBalanced := f.newPlanner().PlanRebalance()
 	require.True(t, isBalanced)

@@ -236,11 +236,43 @@ func (g *groupPlanner) planBackgroundMove() {
 	}
 	for index, source := range g.disks {
 		if (!g.settings.Rebalancing || source.getSettledUtilization() > summary.meanUtilization+minGap) && startMove(index, candidates, func(d *disk) bool {
-			return source.getSettledUtilization()-d.getSettledUtilization() > minGap && getGapAfterMove(source, d, g.ShardBytes) >= 0
+			// A target that the move takes further from the mean would pass the shards on, once a busy emptier disk is free.
+			approachesMean := float64(d.getSettledBytes()+g.ShardBytes/2) < summary.meanUtilization*float64(d.CapacityBytes)
+			return approachesMean && source.getSettledUtilization()-d.getSettledUtilization() > minGap &&
+				getGapAfterMove(source, d, g.ShardBytes) >= 0
 		}) {
 			return
 		}
 	}
+}
+
+// MemberMove is the predicted move of one member of a group.
+type MemberMove struct {
+	Group, SourceServer, TargetServer uint32
+	SizeBytes                         uint64
+}
+
+// PredictBalancingMoves returns the moves of members that a rebalance has yet to start. It needs IgnoreJobLimits.
+// A group has one such move at a time, so each pass over the groups stands for the rounds until its moves have ended.
+func (p *Planner) PredictBalancingMoves() (moves []MemberMove) {
+	p.settings.Rebalancing = true
+	planners := make([]*groupPlanner, len(p.stripes.groups))
+	for index, group := range p.stripes.groups {
+		planners[index] = p.newGroupPlanner(group)
+	}
+	for len(planners) > 0 {
+		planners = slices.DeleteFunc(planners, func(g *groupPlanner) bool {
+			if g.planBackgroundMove(); len(g.changes) == 0 {
+				return true
+			}
+			shardIndex := g.changes[0].Index
+			source, target := g.disks[shardIndex], g.successors[shardIndex]
+			moves = append(moves, MemberMove{g.ID, source.server.ID, target.server.ID, g.ShardBytes})
+			g.disks[shardIndex], g.successors[shardIndex], g.changes = target, nil, nil
+			return false
+		})
+	}
+	return moves
 }
 
 func (p *Planner) listUnderfilledDisks() []*disk {

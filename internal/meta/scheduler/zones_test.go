@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -219,4 +220,28 @@ func TestNewVolumesUseExcludedServersOnlyIfTheyMust(t *testing.T) {
 	f = newFixture(t, 3)
 	f.observations[1], f.health[2] = excluded, Unreachable
 	require.NotEmpty(t, f.createVolumes(0))
+}
+
+func TestBackgroundMoveDoesNotUndoTheMoveOfAnOperator(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 30, 6, 12, 3*diskSize)
+	s.fillVolumes(6000)
+	volumeID, copysetCount := s.ListVolumes(0, 1)[0].ID, s.countCopysets()
+	moveToNewCopyset := func(isPinned bool) {
+		status, _ := s.GetVolumeStatus(volumeID)
+		for server := uint32(1); s.countCopysets() == copysetCount; server++ {
+			require.Less(t, server, uint32(30), "no move adds a copyset")
+			if move, err := s.newPlanner().PlanMove(status, status.Replicas[0], server); err == nil {
+				move.IsPinned = isPinned
+				s.applyChanges([]*metadata.VolumeChange{move})
+				s.advanceCopies(24 * time.Hour)
+				status, _ = s.GetVolumeStatus(volumeID)
+			}
+		}
+	}
+	moveToNewCopyset(false)
+	require.Positive(t, s.runMoves())
+	require.Equal(t, copysetCount, s.countCopysets())
+	moveToNewCopyset(true)
+	require.Zero(t, s.runMoves())
 }

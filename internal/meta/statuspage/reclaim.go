@@ -20,6 +20,9 @@ func (o *Overview) assessReclaim() Verdict {
 	if status == nil {
 		return newVerdict(LevelUnknown, `no deadline for the erasure of their bytes until "smalti admin finalize"`)
 	}
+	if !o.IsCurrent { // The node may have a disk's report, and lack an earlier one of the disk that has copied its shard.
+		status.ErasedBeforeUnixMilli = 0
+	}
 	verdict, age := Verdict{Level: LevelOK}, formatMilliseconds(status.OldestAgeMilliseconds)
 	var parts []string
 	if status.OverdueDiskCount > 0 && o.IsCurrent {
@@ -35,6 +38,9 @@ func (o *Overview) assessReclaim() Verdict {
 	if status.AbsentDiskCount > 0 {
 		parts = append(parts, countDisks(status.AbsentDiskCount)+" absent")
 	}
+	if diskCount := len(status.RemovedDisks); diskCount > 0 {
+		parts = append(parts, fmt.Sprintf("%s removed, see %s", countDisks(uint32(diskCount)), protocol.ConfirmWipedCommand))
+	}
 	if status.ClosedReplicaCount > 0 {
 		parts = append(parts, english.Plural(int(status.ClosedReplicaCount), "retired replica", "")+" kept")
 	}
@@ -43,10 +49,16 @@ func (o *Overview) assessReclaim() Verdict {
 }
 
 func describeUnknownErasure(status *protocol.ReclaimStatus) string {
-	if status.UnknownDiskCount == 0 && status.AbsentDiskCount > 0 {
+	switch {
+	case status.UnknownDiskCount > status.AbsentDiskCount:
+		return "unknown on " + countDisks(status.UnknownDiskCount)
+	case status.AbsentDiskCount > 0:
 		return "unknown while a disk is absent"
+	case len(status.RemovedDisks) > 0:
+		return "unknown until the removed disks are wiped"
+	default:
+		return "unknown"
 	}
-	return "unknown on " + countDisks(status.UnknownDiskCount)
 }
 
 func describeObstacle(storage *protocol.ClusterStatus) string {

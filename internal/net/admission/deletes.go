@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,17 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// The deletes that a node has in progress. A gateway spreads its own over the volume servers, and keeps half of minRequestLimit for other requests.
 const (
-	VolumeServerDeleteLimit = 128
-	GatewayDeleteLimit      = minRequestLimit / 2
-)
-
-const (
-	// While goroutines always wait for a thread, each other request in progress displaces
-	// deletesPerRequest deletes, down to 1/minDeleteLimitDivisor of the limit.
-	deletesPerRequest     = 4
-	minDeleteLimitDivisor = 8
 	// maxDeleteHoldTime is how long a delete counts as in progress, so that those of a failed volume cannot block the others.
 	maxDeleteHoldTime = requestTimeout
 	// Refusals are delayed only while the node has at most this share of its connections open.
@@ -35,26 +26,20 @@ var errTooManyDeletes = rpc.Errorf(rpc.Overloaded, "overloaded: deletes arrive f
 type DeleteLimiter struct {
 	requestLimiter
 	controller *Controller
-	// saturation, and requestLimiter.limit, need the queue's mutex.
-	saturation saturationMeter
-	maxLimit   int32
+	// getLimit runs under the queue's mutex, which requestLimiter.limit needs too.
+	getLimit func(now time.Time) int32
+	// timelyCount is the number of deletes that have ended within maxDeleteHoldTime.
+	timelyCount atomic.Int32
 }
 
-// NewDeleteLimiter returns a limiter, and registers its metrics.
-func (c *Controller) NewDeleteLimiter(limit int32, metrics prometheus.Registerer) *DeleteLimiter {
-	l := &DeleteLimiter{controller: c, maxLimit: limit}
-	l.saturation.threadCount, l.saturation.countRunnable = c.handshakes.saturation.threadCount, c.handshakes.saturation.countRunnable
+func (c *Controller) newDeleteLimiter(metrics prometheus.Registerer) *DeleteLimiter {
+	l := &DeleteLimiter{controller: c}
 	l.queue.initialize(l, metrics, "delete", &l.queue.length)
 	return l
 }
 
 func (l *DeleteLimiter) acquire(now time.Time) time.Duration {
-	otherCount := l.controller.requests.runningCount.Load()
-	if uploads := l.controller.uploads.Load(); uploads != nil {
-		otherCount = max(otherCount, uploads.runningCount.Load())
-	}
-	displacedCount := int32(deletesPerRequest * float64(otherCount) * l.saturation.measure(now))
-	l.limit = max(l.maxLimit-displacedCount, l.maxLimit/minDeleteLimitDivisor)
+	l.limit = l.getLimit(now)
 	return l.requestLimiter.acquire(now)
 }
 
@@ -84,6 +69,7 @@ func (l *DeleteLimiter) Admit(ctx context.Context) (release func(), err error) {
 	holdTimer := time.AfterFunc(maxDeleteHoldTime, l.release)
 	return func() {
 		if holdTimer.Stop() {
+			l.timelyCount.Add(1)
 			l.release()
 		}
 	}, nil

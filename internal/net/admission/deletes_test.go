@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
+
+const testDeleteLimit = 128
 
 func (o *outcomes) startDelete(ctx context.Context, limiter *DeleteLimiter, duration time.Duration) {
 	o.start(func() bool {
@@ -27,14 +30,14 @@ func TestPurgeSlowsDownWithTheDurationOfADelete(t *testing.T) {
 	for _, duration := range []time.Duration{20 * time.Millisecond, 80 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			const purgeDuration, deleteInterval = 3 * time.Second, 100 * time.Microsecond
-			limiter := newTestController().NewDeleteLimiter(VolumeServerDeleteLimit, nil)
+			limiter := newTestController().NewGatewayDeleteLimiter(testDeleteLimit, nil)
 			var deletes outcomes
 			for range purgeDuration / deleteInterval {
 				deletes.startDelete(t.Context(), limiter, duration)
 				time.Sleep(deleteInterval)
 			}
 			deletes.Wait()
-			require.InEpsilon(t, int(VolumeServerDeleteLimit*purgeDuration/duration), len(deletes.admitted), 0.15)
+			require.InEpsilon(t, int(testDeleteLimit*purgeDuration/duration), len(deletes.admitted), 0.15)
 			require.LessOrEqual(t, slices.Max(deletes.refused), requestTimeout)
 		})
 	}
@@ -43,7 +46,7 @@ func TestPurgeSlowsDownWithTheDurationOfADelete(t *testing.T) {
 func TestWaitingDeletesDelayNoOtherRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestController()
-		limiter := c.NewDeleteLimiter(VolumeServerDeleteLimit, nil)
+		limiter := c.NewGatewayDeleteLimiter(testDeleteLimit, nil)
 		var deletes outcomes
 		for _, conn := range c.beginRequests(t, minRequestLimit) {
 			deletes.startDelete(conn.NewContext(t.Context()), limiter, 10*time.Millisecond)
@@ -59,7 +62,7 @@ func TestWaitingDeletesDelayNoOtherRequest(t *testing.T) {
 
 func TestDeletesThatHangBlockNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newTestController().NewDeleteLimiter(VolumeServerDeleteLimit, nil)
+		limiter := newTestController().NewGatewayDeleteLimiter(testDeleteLimit, nil)
 		var deletes outcomes
 		for range 1000 {
 			deletes.startDelete(t.Context(), limiter, time.Minute)
@@ -73,13 +76,13 @@ func TestDeletesThatHangBlockNoOthers(t *testing.T) {
 
 func TestDeletesYieldOnlyToOtherRequestsOfASaturatedNode(t *testing.T) {
 	for _, test := range []struct{ runnableCount, requestCount, expectedLimit int }{
-		{0, 100, VolumeServerDeleteLimit}, {100, 0, VolumeServerDeleteLimit}, {100, 100, VolumeServerDeleteLimit / minDeleteLimitDivisor},
+		{0, 100, testDeleteLimit}, {100, 0, testDeleteLimit}, {100, 100, testDeleteLimit / minDeleteLimitDivisor},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newTestController()
 			c.handshakes.saturation.countRunnable = func() int { return test.runnableCount }
 			c.beginRequests(t, test.requestCount)
-			limiter := c.NewDeleteLimiter(VolumeServerDeleteLimit, nil)
+			limiter := c.NewGatewayDeleteLimiter(testDeleteLimit, nil)
 			var deletes outcomes
 			for range 2000 {
 				deletes.startDelete(t.Context(), limiter, 20*time.Millisecond)
@@ -95,7 +98,7 @@ func TestDeletesYieldOnlyToOtherRequestsOfASaturatedNode(t *testing.T) {
 func TestRefusalIsDelayedOnlyOnAConnectionWithoutOtherRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestController()
-		limiter, conns := c.NewDeleteLimiter(0, nil), c.beginRequests(t, 2)
+		limiter, conns := c.NewGatewayDeleteLimiter(0, nil), c.beginRequests(t, 2)
 		conns[0].EndRequest()
 		require.NoError(t, conns[0].BeginRequest(PriorityDefault))
 		var deletes outcomes
@@ -104,5 +107,38 @@ func TestRefusalIsDelayedOnlyOnAConnectionWithoutOtherRequests(t *testing.T) {
 		}
 		deletes.Wait()
 		require.Equal(t, []time.Duration{requestTimeout, timeouts.Request}, deletes.refused)
+	})
+}
+
+func TestVolumeServerAdmitsTheDeletesThatItEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestController().NewVolumeDeleteLimiter(nil)
+		sendDeletes := func(purgeDuration, deleteDuration time.Duration) (deletes *outcomes) {
+			const deleteInterval = 125 * time.Microsecond
+			deletes = new(outcomes)
+			for range purgeDuration / deleteInterval {
+				deletes.startDelete(t.Context(), limiter, deleteDuration)
+				time.Sleep(deleteInterval)
+			}
+			deletes.Wait()
+			return deletes
+		}
+		require.Empty(t, sendDeletes(2*time.Second, 40*time.Millisecond).refused, "320 deletes in progress")
+		require.Empty(t, sendDeletes(500*time.Millisecond, 110*time.Millisecond).refused, "the backlog of a fault")
+		require.NotEmpty(t, sendDeletes(4*time.Second, 200*time.Millisecond).refused, "an overload")
+		require.EqualValues(t, minVolumeDeleteLimit, limiter.limit)
+	})
+}
+
+func TestServerThatHasJustStartedAdmitsItsBacklogOfDeletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestController().NewVolumeDeleteLimiter(nil)
+		var deletes outcomes
+		for range 2500 {
+			deletes.startDelete(t.Context(), limiter, 200*time.Millisecond)
+		}
+		deletes.Wait()
+		require.GreaterOrEqual(t, len(deletes.admitted), initialVolumeDeleteLimit)
+		knownbug.ExpectFailure(t, "Deletes are late after an outage at a high rate", func(t require.TestingT) { require.Empty(t, deletes.refused) })
 	})
 }

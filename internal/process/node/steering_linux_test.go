@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/net/admission"
 	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // fillListenQueue connects to address until the kernel drops a SYN.
@@ -70,6 +71,27 @@ func TestPeersAndMonitorsConnectWhileCallersFillTheListenQueue(t *testing.T) {
 			require.True(t, os.IsTimeout(err), "a host that sends other requests bypasses the queue of callers")
 		})
 	}
+}
+
+func TestHealthCheckOfALoadBalancerConnectsWhileCallersFillTheListenQueue(t *testing.T) {
+	first, err := listenTCP("127.0.0.1:0", configureListeningSocket)
+	require.NoError(t, err)
+	listeners, err := splitListener(first.(*net.TCPListener))
+	require.NoError(t, err)
+	defer listeners.close()
+	address := first.Addr().String()
+	monitors := &monitorSet{listener: listeners[admission.OriginMonitor], logger: slog.Default()}
+	for _, isCheck := range []bool{true, false, true} {
+		monitors.recordRequest(address, isCheck)
+	}
+	fillListenQueue(t, first, address)
+
+	conn, err := net.DialTimeout("tcp", address, 100*time.Millisecond)
+	if !os.IsTimeout(err) {
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+	}
+	knownbug.ExpectFailure(t, "A flood of new connections can keep some health checks from connecting", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestHealthPortServesOnlyMonitoring(t *testing.T) {

@@ -27,6 +27,8 @@ type lease struct {
 	cluster *Cluster
 	volume  uint32
 	session uint64
+	// restartCount is nil if a metadata node of release 0.3.0 opened the session.
+	restartCount *uint64
 }
 
 func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Options) (*lease, error) {
@@ -42,7 +44,7 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 		return nil, fmt.Errorf("volume %d: %w: %s", volume, ErrBusy, state.Owner)
 	}
 	l := &lease{cluster: c, volume: volume, session: rand.Uint64() | 1}
-	_, err = callMetadata(ctx, c, protocol.ChangeImport, &protocol.ChangeImportRequest{
+	opened, err := callMetadata(ctx, c, protocol.ChangeImport, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_OPEN, Source: volume, Session: l.session, PreviousSession: state.GetSession(),
 		Owner: options.Owner, Collection: options.Collection, PartSizeBytes: getPartSize(options.ExpectedBytes),
 	})
@@ -52,12 +54,16 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 	if err != nil {
 		return nil, fmt.Errorf("volume %d: %w", volume, err)
 	}
+	l.restartCount = opened.RestartCount
 	return l, nil
 }
 
-// change fails with ErrSuperseded if the lease is lost.
+// change fails with ErrSuperseded if the lease is lost, or a metadata majority has restarted.
 func (l *lease) change(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
 	request.Source, request.Session = l.volume, l.session
+	if request.Action != protocol.ChangeImportRequest_CLOSE {
+		request.RestartCount = l.restartCount
+	}
 	response, err := callMetadata(ctx, l.cluster, protocol.ChangeImport, request)
 	if rpc.CodeOf(err) == rpc.Conflict {
 		err = fmt.Errorf("volume %d: %w", l.volume, ErrSuperseded)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/erasure/codec"
 	"github.com/mosaic-lens/smalti/internal/erasure/image"
 	"github.com/mosaic-lens/smalti/internal/erasure/stripe"
@@ -25,6 +26,13 @@ func (t *task) encodeStripe(ctx context.Context) error {
 	defer t.service.encoderSlot.Release(1)
 	t.Disk().Tasks().Begin()
 	defer t.Disk().Tasks().End()
+	var listingTime timebounds.Bounds
+	if err := retryStep(ctx, func() (err error) {
+		listingTime, err = t.service.config.Session.ReadClock(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
 	live, release, err := t.listLiveKeys(ctx, t.Store().GetStats().FileCount > 0)
 	defer release()
 	if err != nil {
@@ -39,7 +47,12 @@ func (t *task) encodeStripe(ctx context.Context) error {
 	if err := code.Check(); err != nil {
 		return err
 	}
-	writers, err := t.service.config.Stripes.NewWriters(ctx, t.volume, (&stripe.Stripe{Code: code, Manifest: source.Manifest()}).BlockCount())
+	batchRowCount, releaseMemory, err := t.service.config.Stripes.ReservePass(ctx, stripeclient.EncodePass, code)
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
+	writers, err := t.service.config.Stripes.NewWriters(ctx, t.volume, (&stripe.Stripe{Code: code, Manifest: source.Manifest()}).BlockCount(), listingTime.Earliest)
 	if err != nil {
 		return err
 	}
@@ -47,7 +60,7 @@ func (t *task) encodeStripe(ctx context.Context) error {
 	for index, writer := range writers {
 		outputs[index] = writer
 	}
-	layout, err := stripe.Encode(ctx, stripeclient.GetID(pending), code, source, outputs)
+	layout, err := stripe.Encode(ctx, stripeclient.GetID(pending), code, source, outputs, batchRowCount)
 	if err != nil {
 		return err
 	}

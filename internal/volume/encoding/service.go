@@ -27,7 +27,7 @@ type Service struct {
 	manager      *replica.Manager
 	config       replica.Config
 	getThrottles maintenance.GetThrottlesFunc
-	// An encoding and a verification each hold up to 250 MiB, so the server runs one of each at a time.
+	// The memory limit has room for one encoding and one verification; see stripeclient.Pass.
 	encoderSlot, verifierSlot *semaphore.Weighted
 
 	encodedBytes, verifiedBytes, abortedStripes prometheus.Counter

@@ -95,6 +95,11 @@ func (t *task) verifyShards(ctx context.Context, descriptor *stripeclient.Descri
 	if err != nil {
 		return err
 	}
+	batchRowCount, releaseMemory, err := t.service.config.Stripes.ReservePass(ctx, stripeclient.VerifyPass, descriptor.Code)
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
 	shards := throttledShards{
 		t.service.config.Stripes.NewStripe(descriptor, t.volume.PendingStripe).NewShards(stripeclient.ForVerification), t.throttle, semaphore.NewWeighted(1),
 	}
@@ -104,7 +109,7 @@ func (t *task) verifyShards(ctx context.Context, descriptor *stripeclient.Descri
 			return err
 		}
 		return nil
-	}})
+	}}, batchRowCount)
 	if err == nil && t.IsClosed() {
 		return errRestarted
 	}

@@ -67,3 +67,14 @@ func TestServerAnnouncesItselfToLearnedNodes(t *testing.T) {
 		return len(announcements) > 0
 	}, 20*time.Second, 50*time.Millisecond)
 }
+
+func TestCommitThatTheMetadataRejectsIsNoErrorOfTheUploader(t *testing.T) {
+	s := newUnregisteredSession(t, startFakeNode(t, func(server *rpc.Server) {
+		protocol.Commit.Handle(server, func(context.Context, *protocol.CommitRequest) (*protocol.CommitResponse, error) {
+			return nil, rpc.Errorf(rpc.InvalidArgument, "the key was never issued")
+		})
+	}))
+	_, err := s.sendCommits(t.Context(), make([]Commit, 1))
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+	require.ErrorContains(t, err, "the key was never issued")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // Commit is a file whose content two replicas have fsynced. Here and below, a file is a protocol.PackFile.
@@ -41,6 +42,9 @@ func (s *Session) sendCommits(ctx context.Context, commits []Commit) ([]protocol
 	startTime := time.Now()
 	response, err := s.metadata.commit.call(ctx, request)
 	s.metrics.commitSeconds.Observe(time.Since(startTime).Seconds())
+	if rpc.CodeOf(err) == rpc.InvalidArgument { // Each id has a valid signature, so no uploader has made a mistake.
+		return nil, rpc.Errorf(rpc.Unavailable, "the metadata nodes refused a batch of commits, as during a rebuild: %v", err)
+	}
 	return response.GetStates(), err
 }
 

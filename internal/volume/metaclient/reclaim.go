@@ -1,10 +1,13 @@
 package metaclient
 
 import (
+	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -22,6 +25,20 @@ func (s *Session) GetReclaimDeadline() time.Duration {
 // SetReclaimReport replaces the report that heartbeats carry for a disk. report must not change afterwards.
 func (s *Session) SetReclaimReport(disk uint64, report *protocol.ReclaimReport) {
 	s.heartbeats.reclaim.reports.Store(disk, report)
+}
+
+// PublishReclaimReports returns nil once the log has a heartbeat with the reports that were set before the call.
+func (s *Session) PublishReclaimReports(ctx context.Context) error {
+	const pollInterval, timeout = 10 * time.Millisecond, 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	startTime := time.Now()
+	for s.RequestHeartbeat(); !s.HasSyncedWithin(time.Since(startTime)); {
+		if !async.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("no heartbeat has succeeded: %w", ctx.Err())
+		}
+	}
+	return nil
 }
 
 func (r *reclaimState) addReports(disks []*protocol.DiskStatus) {

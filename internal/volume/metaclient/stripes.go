@@ -13,8 +13,8 @@ import (
 type ShardInventory interface {
 	// ApplyShardGroups takes all groups in which the server has a member. It must not modify them.
 	ApplyShardGroups(groups []*protocol.ShardGroup)
-	// ListIncompleteMembers compares the disks with the last groups.
-	ListIncompleteMembers() []*protocol.IncompleteMember
+	// ListIncompleteMembers compares the disks with the last groups. isKnown is false while a working disk is still reading its descriptors.
+	ListIncompleteMembers() (incomplete []*protocol.IncompleteMember, isKnown bool)
 }
 
 // shardState follows the groups of the server.
@@ -36,17 +36,17 @@ func (s *Session) SetShardInventory(inventory ShardInventory) {
 	s.heartbeats.shards.inventory = inventory
 }
 
-// describeShards returns nil unless the groups were listed under registration.
+// describeShards returns nil unless the groups were listed under registration, and the disks are compared with them.
 func (s *shardState) describeShards(registration uint64) *protocol.ShardReport {
 	listing := s.listing.Load()
 	if listing == nil || listing.registration != registration {
 		return nil
 	}
-	report := &protocol.ShardReport{Index: listing.index, IncompleteMembers: s.inventory.ListIncompleteMembers()}
-	if s.listing.Load() != listing {
-		return nil // The comparison may be with a later listing.
+	incomplete, isKnown := s.inventory.ListIncompleteMembers()
+	if !isKnown || s.listing.Load() != listing { // The comparison may be with a later listing.
+		return nil
 	}
-	return report
+	return &protocol.ShardReport{Index: listing.index, IncompleteMembers: incomplete}
 }
 
 // runShardListings lists nothing at a server that has never had a member.

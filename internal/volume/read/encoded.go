@@ -81,7 +81,7 @@ func (r Reader) findEncodedSize(ctx context.Context, key uint32) (size int64, is
 func (r Reader) serveEncodedCopy(ctx context.Context, request *protocol.ReadCopyRequest, reply func(*protocol.ReadCopyResponse)) (isEncoded bool, err error) {
 	mode := stripeclient.ForClient
 	if request.Background {
-		mode = stripeclient.ForRepair
+		mode = stripeclient.ForCopy
 	}
 	file, err := r.openInStripe(ctx, request.Key, mode, false)
 	if file == nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
@@ -32,20 +31,16 @@ const (
 var errImpreciseClocks = errors.New("the clocks of the metadata nodes that answer disagree")
 
 func (s *Service) runInspections(ctx context.Context, d *replica.Disk) {
-	current, err := readLedger(d.Guard(), d.Directory())
-	if err != nil {
-		s.config.Logger.Warn("the age of the disk's garbage is unknown", "disk", d.Directory(), "error", err)
-	} else if current.FirstInspection != 0 {
-		s.session.SetReclaimReport(d.ID(), current.newReport(nil, 0, 0))
-	}
+	current := s.openLedger(d)
+	defer s.closeLedger(current)
 	var emptyTime time.Time
-	if now := time.Now(); current.FirstInspection == 0 && s.isDiskEmpty(ctx, d) {
+	if now := time.Now(); !current.isInspected() && s.isDiskEmpty(ctx, d) {
 		emptyTime = now
 	}
 	for retryDelay := minInspectionRetryDelay; s.waitForDeadlineSetting(ctx); {
-		report, isSettled, err := s.inspectDisk(ctx, d, current, emptyTime)
-		if err == nil {
-			s.session.SetReclaimReport(d.ID(), report)
+		isSettled, err := s.inspectDisk(ctx, d, current, emptyTime)
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Debug("inspect the disk for deleted files", "disk", d.Directory(), "error", err)
 		}
 		maxDelay := retryDelay
 		if retryDelay = min(2*retryDelay, maxInspectionInterval); isSettled {
@@ -85,21 +80,23 @@ func (s *Service) isDiskEmpty(ctx context.Context, d *replica.Disk) bool {
 
 // inspectDisk updates current. emptyTime, unless zero, is a time at which d had no content.
 // isSettled is false if an early inspection may get further.
-func (s *Service) inspectDisk(ctx context.Context, d *replica.Disk, current *ledger, emptyTime time.Time) (report *protocol.ReclaimReport, isSettled bool, err error) {
+func (s *Service) inspectDisk(ctx context.Context, d *replica.Disk, current *diskLedger, emptyTime time.Time) (isSettled bool, err error) {
 	bounds, err := s.session.ReadClock(ctx)
 	if err != nil || !bounds.IsPrecise() {
-		return nil, false, cmp.Or(err, errImpreciseClocks)
+		return false, cmp.Or(err, errImpreciseClocks)
 	}
 	startTime, deadline := bounds.Earliest.UnixMilli(), s.session.GetReclaimDeadline()
-	if current.FirstInspection == 0 && !emptyTime.IsZero() {
-		current.LastListing = startTime - time.Since(emptyTime).Milliseconds()
+	if emptyTime.IsZero() {
+		current.beginInspection(0)
+	} else {
+		current.beginInspection(startTime - time.Since(emptyTime).Milliseconds())
 	}
 	if err := s.eraseQuarantinedCopies(ctx, d); err != nil && ctx.Err() == nil {
 		s.config.Logger.Debug("erase displaced copies", "disk", d.Directory(), "error", err) // Their inspection has the cause.
 	}
 	findings, closedStores := []finding{{name: "journal", content: inspectJournal(ctx, d)}}, map[string]*storage.ReplicaStore{}
 	permitsEarlyPunch := true // One for each inspection, which it prolongs by minutes.
-	for _, item := range s.listInspections(d) {
+	for _, item := range s.listStoredItems(d) {
 		found, open := finding{name: item.name}, s.findOpenReplica(item.store)
 		if open != nil {
 			found.finishedGrant = open.GetFinishedGrant()
@@ -115,16 +112,19 @@ func (s *Service) inspectDisk(ctx context.Context, d *replica.Disk, current *led
 		}
 		findings = append(findings, found)
 	}
+	// A store that was found without a deleted file may have left that in the quarantine.
+	for _, item := range s.listQuarantinedItems(d) {
+		findings = append(findings, finding{name: item.name, content: item.inspect(ctx), isLocalCopy: true})
+	}
 	// This makes the removals durable. It also fails for a closed disk, which lists no replica.
 	if err := d.Guard().SyncDir(d.Directory()); err != nil || ctx.Err() != nil || d.Err() != nil {
-		return nil, false, cmp.Or(err, ctx.Err(), d.Err())
+		return false, cmp.Or(err, ctx.Err(), d.Err())
 	}
-	current.recordInspection(startTime, findings)
-	if err := writeLedger(d.Guard(), d.Directory(), current); err != nil && d.Err() == nil {
-		s.config.Logger.Warn("write the ages of the disk's garbage", "disk", d.Directory(), "error", err) // The previous file claims less.
+	hasRequests, err := current.finishInspection(startTime, findings, deadline, len(closedStores))
+	if err != nil && d.Err() == nil {
+		s.config.Logger.Warn("write the ages of the disk's garbage", "disk", d.Directory(), "error", err)
 	}
-	report = current.newReport(findings, startTime, deadline)
-	report.ClosedReplicaCount, isSettled = uint32(len(closedStores)), len(report.Requests) == 0 && len(closedStores) == 0
+	isSettled = !hasRequests && len(closedStores) == 0
 	for _, found := range findings {
 		isSettled = isSettled && found.content.GetObstacle() == ""
 		if store := closedStores[found.name]; store != nil && found.content != nil && current.isDue(found, startTime, deadline) {
@@ -133,7 +133,7 @@ func (s *Service) inspectDisk(ctx context.Context, d *replica.Disk, current *led
 			}
 		}
 	}
-	return report, isSettled, nil
+	return isSettled, nil
 }
 
 // compactClosedStore erases the deleted files of a store that gets no grants, such as a retired replica that may have last copies.
@@ -155,7 +155,7 @@ func (s *Service) compactClosedStore(ctx context.Context, d *replica.Disk, store
 			return err
 		}
 	}
-	if store.GetStats().GarbageBytes == 0 {
+	if !store.MayHaveGarbage() {
 		return nil
 	}
 	return store.Compact(ctx, s.maintenance.GetCompactionThrottle(d.Disk))

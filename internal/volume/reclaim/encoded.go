@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/copies"
 	"github.com/mosaic-lens/smalti/internal/volume/copystate"
@@ -57,10 +59,17 @@ func (s *Service) checkEncoding(d *replica.Disk, store *storage.ReplicaStore, vo
 	if retirement.Encoding = &proof; err == nil {
 		return nil
 	}
-	if proof.IsVolumeSynced && proof.IntactShardCount < int(volume.Stripe.GetDataCount()) {
+	if proof.IsVolumeSynced && !replicaset.CanDecode(proof.IntactShardCount, int(volume.Stripe.GetDataCount())) {
 		s.offerUnreadableFiles(d, store, volume, live)
 	}
 	return fmt.Errorf("the replica is kept until every shard of the volume's stripe is intact: %w", err)
+}
+
+// hasEqualHeader reports whether a replica of volume identifies key as found. That proves a copy whose commit mark a crash has lost.
+func (s *Service) hasEqualHeader(volume *protocol.Volume, key uint32, found copystate.ContentID) bool {
+	local := map[uint32]copystate.ContentID{key: found}
+	_ = s.removeMatchedCopies(volume, local, false, comparisonTimeout, bytes.Equal) // After an error, the next search asks again.
+	return len(local) == 0
 }
 
 // offerUnreadableFiles offers the saved copies that no replica can read. Index replicas then add those to their stores.
@@ -72,7 +81,7 @@ func (s *Service) offerUnreadableFiles(d *replica.Disk, store *storage.ReplicaSt
 	}
 	for _, key := range slices.Collect(live.Keys()) {
 		found, err := copies.Identify(scheme, store, key)
-		if s.ctx.Err() != nil || err != nil || !d.IsSavedContent(store, key, found.Digest()) {
+		if s.ctx.Err() != nil || err != nil || !d.IsSavedContent(store, key, found.Digest()) && !s.hasEqualHeader(volume, key, found) {
 			continue
 		}
 		size, _ := store.GetSize(key) // It only extends the timeout.

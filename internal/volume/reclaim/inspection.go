@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
@@ -30,7 +31,13 @@ type inspection struct {
 	inspect func(context.Context) *protocol.DeletedContent
 }
 
-func (s *Service) listInspections(d *replica.Disk) (items []inspection) {
+// listInspections lists the quarantined copies last, since an erasure writes them first.
+func (s *Service) listInspections(d *replica.Disk) []inspection {
+	return append(s.listStoredItems(d), s.listQuarantinedItems(d)...)
+}
+
+// listStoredItems returns the replicas and the shards.
+func (s *Service) listStoredItems(d *replica.Disk) (items []inspection) {
 	for _, store := range d.ListReplicas() {
 		inspect := func(ctx context.Context) *protocol.DeletedContent { return s.inspectStore(ctx, store) }
 		items = append(items, inspection{store.ID().Volume, store.ID().String(), store, inspect})
@@ -38,7 +45,11 @@ func (s *Service) listInspections(d *replica.Disk) (items []inspection) {
 	s.shards.VisitInspections(d, func(volume uint32, name string, inspect func(context.Context) *protocol.DeletedContent) {
 		items = append(items, inspection{volume: volume, name: name, inspect: inspect})
 	})
-	// An erasure writes its quarantined copies first, so they are listed after the replicas.
+	return items
+}
+
+// listQuarantinedItems also has the files of a former disk.
+func (s *Service) listQuarantinedItems(d *replica.Disk) (items []inspection) {
 	quarantined, err := d.Quarantine().ListCopies()
 	for _, kept := range quarantined {
 		items = append(items, inspection{volume: kept.Volume, name: filepath.Base(kept.Path), inspect: func(ctx context.Context) *protocol.DeletedContent {
@@ -83,11 +94,11 @@ func (s *Service) findOpenReplica(store *storage.ReplicaStore) *replica.Replica 
 func (s *Service) inspectStore(ctx context.Context, store *storage.ReplicaStore) *protocol.DeletedContent {
 	content := &protocol.DeletedContent{Volume: store.ID().Volume, Replica: store.ID().Replica}
 	if open := s.findOpenReplica(store); open != nil {
-		repairingKeys := s.repairs.ListRepairingKeys(open)
+		earlierKeys := store.ListIncomingKeys()
 		if err := s.maintenance.ApplyDeletes(ctx, open); err != nil {
 			content.Obstacle = err.Error()
-		} else if slices.ContainsFunc(repairingKeys, open.IsDeleted) {
-			content.Obstacle = "a repair that began before a delete is still copying its file"
+		} else if slices.ContainsFunc(append(earlierKeys, store.ListIncomingKeys()...), open.IsDeleted) {
+			content.Obstacle = "an upload or a repair that began before a delete is still writing its file"
 		}
 	} else if err := s.checkClosedStoreErased(ctx, store); err != nil {
 		content.Obstacle = fmt.Sprintf("replica %d is retired or out of service: %v", content.Replica, err)
@@ -107,11 +118,12 @@ func (s *Service) checkClosedStoreErased(ctx context.Context, store *storage.Rep
 	if err != nil {
 		return err
 	}
+	incoming := bitmap.New(store.ListIncomingKeys())
 	deletedCopies, _, err := store.ListAllKeys()
-	if !states.IsDropped() {
+	if deletedCopies.AddAll(incoming); !states.IsDropped() {
 		deletedCopies = deletedCopies.Intersect(states.Deleted)
 	}
-	if deletedCopies.Count() > 0 || store.GetStats().GarbageBytes > 0 {
+	if deletedCopies.Count() > 0 || store.MayHaveGarbage() {
 		return errNotErased
 	}
 	return err

@@ -31,9 +31,13 @@ const (
 // A time advances only with evidence: an inspection that began then has found no garbage, or the segments that had the garbage are gone.
 type ledger struct {
 	FirstInspection int64 `json:"first_inspection"`
-	// LastListing is the start of the last inspection that listed every item. An item that it did not list has that time.
+	// LastListing is the start of the last inspection that listed every item. A replica that it did not list has that time,
+	// since its files were live later. Shards and quarantined copies can bring the files of earlier deletes; see admitItem and isLocalCopy.
 	LastListing int64                  `json:"last_listing"`
 	Items       map[string]ledgerEntry `json:"items"`
+
+	// admitted has the items that the running inspection may not have listed.
+	admitted map[string]bool
 }
 
 type ledgerEntry struct {
@@ -50,6 +54,31 @@ type finding struct {
 	content *protocol.DeletedContent
 	// finishedGrant is that of an open replica before its inspection.
 	finishedGrant uint64
+	// isLocalCopy is set for an item that was copied from another of the disk, which may be gone.
+	isLocalCopy bool
+}
+
+// beginInspection precedes the listing of the disk's items.
+func (l *ledger) beginInspection() { l.admitted = nil }
+
+// admitItem adds an item that has no file that was deleted before erasedBefore. Every later listing must have it while it exists.
+func (l *ledger) admitItem(name string, erasedBefore int64) {
+	if l.Items == nil {
+		l.Items = map[string]ledgerEntry{}
+	}
+	if l.admitted == nil {
+		l.admitted = map[string]bool{}
+	}
+	l.Items[name], l.admitted[name] = ledgerEntry{ErasedBefore: max(erasedBefore, l.Items[name].ErasedBefore)}, true
+}
+
+// getErasedBefore returns the time of the whole disk.
+func (l *ledger) getErasedBefore() int64 {
+	erasedBefore := l.LastListing
+	for _, entry := range l.Items {
+		erasedBefore = min(erasedBefore, entry.ErasedBefore)
+	}
+	return erasedBefore
 }
 
 // recordInspection takes the findings of an inspection that began at startTime.
@@ -57,8 +86,18 @@ func (l *ledger) recordInspection(startTime int64, findings []finding) {
 	l.forgetFutureTimes(startTime)
 	l.FirstInspection = cmp.Or(l.FirstInspection, startTime)
 	items, isComplete := map[string]ledgerEntry{}, true
+	for name := range l.admitted {
+		items[name] = l.Items[name]
+	}
+	diskTime := l.getErasedBefore()
 	for _, found := range findings {
-		items[found.name] = l.getEntry(found.name).advance(startTime, found.content)
+		entry := l.getEntry(found.name)
+		if _, isKnown := l.Items[found.name]; !isKnown && found.isLocalCopy {
+			entry.ErasedBefore = diskTime
+		}
+		if !l.admitted[found.name] { // Otherwise found may be of an earlier file with that name.
+			items[found.name] = entry.advance(startTime, found.content)
+		}
 		isComplete = isComplete && (found.content == nil || found.content.Volume != 0)
 	}
 	if isComplete || l.Items == nil {
@@ -88,6 +127,9 @@ func (l *ledger) forgetFutureTimes(now int64) {
 	forget(&l.FirstInspection)
 	forget(&l.LastListing)
 	for name, entry := range l.Items {
+		if l.admitted[name] { // Its time may be later than now, which is the start of the running inspection.
+			continue
+		}
 		forget(&entry.ErasedBefore)
 		forget(&entry.MarkTime)
 		l.Items[name] = entry
@@ -121,10 +163,7 @@ func (l *ledger) isDue(found finding, now int64, deadline time.Duration) bool {
 
 // newReport takes the findings of the last inspection, if any.
 func (l *ledger) newReport(findings []finding, now int64, deadline time.Duration) *protocol.ReclaimReport {
-	report := &protocol.ReclaimReport{ErasedBeforeUnixMilli: l.LastListing}
-	for _, entry := range l.Items {
-		report.ErasedBeforeUnixMilli = min(report.ErasedBeforeUnixMilli, entry.ErasedBefore)
-	}
+	report := &protocol.ReclaimReport{ErasedBeforeUnixMilli: l.getErasedBefore()}
 	if report.ErasedBeforeUnixMilli == 0 {
 		report.TrackedSinceUnixMilli = l.FirstInspection
 	}

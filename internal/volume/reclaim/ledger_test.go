@@ -50,6 +50,35 @@ func TestTimeAdvancesOnlyWithEvidence(t *testing.T) {
 	}
 }
 
+func TestCopiedItemsKeepTheTimeOfTheirSource(t *testing.T) {
+	l := new(ledger)
+	l.recordAndReport(10)
+	l.beginInspection()
+	l.admitItem("shard", 5)
+	require.EqualValues(t, 5, l.recordAndReport(20).ErasedBeforeUnixMilli, "the inspection has listed the items before the shard's write began")
+	l.beginInspection()
+	require.EqualValues(t, 30, l.recordAndReport(30).ErasedBeforeUnixMilli, "the write has failed")
+
+	l.recordAndReport(40, newGarbage(0, 0))
+	quarantined := finding{name: "copy", isLocalCopy: true, content: &protocol.DeletedContent{Volume: 7, Obstacle: "it is not erased yet"}}
+	require.EqualValues(t, 30, l.recordAndReport(50, quarantined).ErasedBeforeUnixMilli, "the erased replica has left a copy")
+}
+
+func TestShardThatArrivesDuringALongInspectionKeepsItsTime(t *testing.T) {
+	startTime, minute := 2*testDeadline.Milliseconds(), time.Minute.Milliseconds()
+	l := new(ledger)
+	l.recordAndReport(1)
+	l.beginInspection()
+	l.admitItem("7-1", startTime+minute)
+	require.Equal(t, startTime, l.recordAndReport(startTime).GetStartTime())
+
+	l.beginInspection()
+	require.Equal(t, startTime+minute, l.recordAndReport(startTime+2*minute, newGarbage(1, 1)).GetStartTime())
+	l.admitItem("7-1", startTime+60*minute)
+	l.beginInspection()
+	require.Zero(t, l.recordAndReport(startTime+3*minute, newGarbage(1, 1)).ErasedBeforeUnixMilli, "the next inspection forgets a time from fast clocks")
+}
+
 func TestGarbageFromBeforeTheFirstInspectionHasNoAge(t *testing.T) {
 	l := new(ledger)
 	l.recordAndReport(5, newGarbage(0, 0))

@@ -147,8 +147,7 @@ func (s *Service) eraseRetired(d *replica.Disk, lastUnmatched unmatchedKeys, sto
 			return err
 		}
 	}
-	// The statistics reserve space for each tombstone, including those that only the index has, which can hide a small file.
-	if len(evidence.Keys) == 0 && store.GetStats().GarbageBytes == 0 {
+	if !store.MayHaveGarbage() {
 		return nil
 	}
 	return store.Compact(s.ctx, nil)

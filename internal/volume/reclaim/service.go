@@ -4,6 +4,7 @@ package reclaim
 
 import (
 	"context"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/deletion"
 	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
-	"github.com/mosaic-lens/smalti/internal/volume/repair"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/shards"
 )
@@ -24,22 +24,24 @@ type Service struct {
 	deletes     *deletion.Service
 	shards      *shards.Service
 	maintenance *maintenance.Service
-	repairs     *repair.Service
 	ctx         context.Context
 
+	// ledgers has the *diskLedger of each open *replica.Disk.
+	ledgers                     sync.Map
 	stripeSearches              stripeSearches
 	abandonedFiles, holePunches prometheus.Counter
 }
 
 // New returns a service, and registers its procedures and disk workers.
-func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service, maintenance *maintenance.Service, repairs *repair.Service) *Service {
+func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service, maintenance *maintenance.Service) *Service {
 	config := manager.Config()
 	s := &Service{
-		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, maintenance: maintenance, repairs: repairs,
+		manager: manager, config: config, session: config.Session, deletes: deletes, shards: shards, maintenance: maintenance,
 		ctx:            manager.Context(),
 		holePunches:    config.NewCounter("hole_punches_total", "Passes that have erased the garbage of a replica in place."),
 		abandonedFiles: config.NewCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
 	}
+	shards.SetLedgers(s)
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
 	protocol.ListRemainingContent.Handle(config.RPC, s.listRemainingContent)
 	manager.AddDiskWorker(s.runErasure)

@@ -41,7 +41,7 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	defer r.trackRepair(keys)()
+	defer r.Store().TrackIncomingKeys(keys...)() // This precedes the lookup.
 	files := make([]uint64, len(keys))
 	for index, key := range keys {
 		files[index] = r.PackFile(key)

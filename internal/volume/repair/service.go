@@ -26,8 +26,6 @@ type Service struct {
 	repairs backgroundRepairs
 	// markChecks has each *replica.Replica for which repairContradictedCopies is running.
 	markChecks sync.Map
-	// running has each *runningRepair.
-	running sync.Map
 }
 
 type metrics struct{ corruptReads, repairedFiles, repairedBytes prometheus.Counter }

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	readPeriod = 10 * time.Minute
+	readPeriodCount = 6
+	readPeriod      = time.Hour / readPeriodCount
 	// minReportedReadRate spares the heartbeats the changes of volumes that are hardly read.
 	minReportedReadRate = 64
 )
@@ -17,7 +18,7 @@ const (
 type readRate struct {
 	currentCount atomic.Uint32
 	// The remaining fields belong to DescribeReplicas. counts has the periods of the last hour, newest first.
-	counts      [time.Hour / readPeriod]uint32
+	counts      [readPeriodCount]uint32
 	periodStart time.Time
 }
 

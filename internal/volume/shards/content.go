@@ -70,7 +70,9 @@ func (s *Service) VisitInspections(opened *replica.Disk, visit func(volume uint3
 		}
 		visit(stored.origin.volume, id.String(), func(ctx context.Context) *protocol.DeletedContent {
 			content, err := s.findDeletedFiles(ctx, d, id, stored)
-			if err != nil {
+			if _, exists := d.getShard(id); !exists {
+				return nil // It was erased since the listing.
+			} else if err != nil {
 				return &protocol.DeletedContent{Volume: stored.origin.volume, Obstacle: err.Error()}
 			}
 			return content

@@ -61,12 +61,15 @@ func (m *membership) addMember(group *protocol.ShardGroup, placed *protocol.Shar
 	m.members = append(m.members, added)
 }
 
-// ListIncompleteMembers implements metaclient.ShardInventory. A shard whose descriptor is not read yet counts as missing.
-func (s *Service) ListIncompleteMembers() (incomplete []*protocol.IncompleteMember) {
+// ListIncompleteMembers implements metaclient.ShardInventory.
+func (s *Service) ListIncompleteMembers() (incomplete []*protocol.IncompleteMember, isKnown bool) {
 	current := s.membership.Load()
 	for _, placed := range current.members {
 		d := s.findDisk(placed.disk)
 		isUsable := d != nil && s.manager.IsDiskUsable(d.Disk)
+		if isUsable && !d.isLoaded.Load() { // After a restart of many servers, every stripe would seem lost.
+			return nil, false
+		}
 		var volumes []uint32
 		for _, id := range placed.shards {
 			var stored storedShard
@@ -86,7 +89,7 @@ func (s *Service) ListIncompleteMembers() (incomplete []*protocol.IncompleteMemb
 		}
 		incomplete = append(incomplete, report)
 	}
-	return incomplete
+	return incomplete, true
 }
 
 // getAssignedShards returns a map that the caller must not modify.

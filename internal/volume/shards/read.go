@@ -72,16 +72,20 @@ func (s *Service) readShard(ctx context.Context, request *protocol.ReadShardRequ
 		}
 	}
 	length := int(request.BlockCount) * shard.BlockSize
-	if !request.IsBackground { // Background reads are few, and would fail a whole pass.
-		if err := s.buffers.Reserve(length, bufferpool.ShareRequest); err != nil {
-			return err
-		}
-		defer s.buffers.Unreserve(length)
+	if request.IsBackground { // A refusal would fail a whole pass.
+		err = s.buffers.WaitToReserve(ctx, length, bufferpool.ShareRequest)
+	} else {
+		err = s.buffers.Reserve(length, bufferpool.ShareRequest)
 	}
+	if err != nil {
+		return err
+	}
+	defer s.buffers.Unreserve(length)
 	d.Tasks().Begin()
 	defer d.Tasks().End()
 	if readaheadCount > 0 {
 		if err := d.store.PrefetchBlocks(id, firstIndex, readaheadCount, request.IsFromDevice); err != nil {
+			s.recordReadError(d, id, err)
 			return err
 		}
 	}
@@ -101,16 +105,23 @@ func (s *Service) statShard(_ context.Context, locator *protocol.ShardLocator) (
 	if err != nil {
 		return nil, redirect(err)
 	}
+	// The answer may permit an erasure, so it does not rest on the last scrub alone: the file may have been removed or truncated since.
+	if stored, _ := d.getShard(id); stored.isIntact(nil) {
+		d.Tasks().Begin()
+		defer d.Tasks().End()
+		_, _, err = d.store.ReadDescriptor(id)
+		s.recordReadError(d, id, err)
+	}
 	switch stored, _ := d.getShard(id); {
 	case stored.isCorrupt:
 		return &protocol.ShardStatus{IsCorrupt: true}, nil
-	case stored.isIntact(nil) && s.manager.IsDiskUsable(d.Disk):
+	case err == nil && stored.isIntact(nil) && s.manager.IsDiskUsable(d.Disk):
 		return &protocol.ShardStatus{DescriptorDigest: stored.origin.digest}, nil
 	}
 	return nil, rpc.Errorf(rpc.Misdirected, "%s at %s has no shard %s in service", d.Directory(), s.session.Address(), id)
 }
 
-func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocator) (*rpc.Bytes, error) {
+func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocator) (*protocol.ReadShardDescriptorResponse, error) {
 	d, id, err := s.leaseShard(locator)
 	if err != nil {
 		return nil, redirect(err)
@@ -119,5 +130,5 @@ func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocat
 	defer d.Tasks().End()
 	encoded, _, err := d.store.ReadDescriptor(id)
 	s.recordReadError(d, id, err)
-	return (*rpc.Bytes)(&encoded), redirect(err)
+	return &protocol.ReadShardDescriptorResponse{Encoded: encoded, ErasedBeforeUnixMilli: s.ledgers.GetErasureTime(d.Disk, id.String())}, redirect(err)
 }

@@ -74,25 +74,30 @@ func (s *Service) rebuildShard(ctx context.Context, d *disk, id shard.ID) error 
 	if !isMember(placement, d, id) {
 		return fmt.Errorf("volume %d does not have the shard on this disk", volumeID)
 	}
-	encoded, err := s.config.Stripes.FetchDescriptor(ctx, placement, placement.DescriptorDigest)
+	source, err := s.config.Stripes.FetchDescriptorResponse(ctx, placement, placement.DescriptorDigest)
 	if err != nil {
 		return err
 	}
-	descriptor, err := stripeclient.DecodeDescriptor(encoded)
+	descriptor, err := stripeclient.DecodeDescriptor(source.Encoded)
 	if err != nil {
 		return err
 	}
-	w, err := d.beginWrite(id, s.newFileOrigin(volumeID, placement), 0, descriptor.BlockCount())
+	batchRowCount, releaseMemory, err := s.config.Stripes.ReservePass(ctx, stripeclient.RebuildPass, descriptor.Code)
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
+	w, err := s.beginWrite(ctx, d, id, s.newFileOrigin(volumeID, placement), 0, descriptor.BlockCount(), source.ErasedBeforeUnixMilli)
 	if err != nil {
 		return err
 	}
 	defer w.mutex.Unlock()
 	defer d.endWrite(w)
 	access := stripe.Access{Shards: s.config.Stripes.NewStripe(descriptor, placement).NewShards(stripeclient.ForRepair)}
-	if err := descriptor.RebuildShard(ctx, access, id.Index, throttledWriter{ctx, w, d.repairRate}); err != nil {
+	if err := descriptor.RebuildShard(ctx, access, id.Index, throttledWriter{ctx, w, d.repairRate}, batchRowCount); err != nil {
 		return err
 	}
-	if err := s.commitWrite(d, w, encoded); err != nil {
+	if err := s.commitWrite(d, w, source.Encoded); err != nil {
 		return err
 	}
 	s.metrics.rebuiltShards.Inc()

@@ -18,10 +18,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/stripeclient"
 )
-
-// rebuildConcurrency bounds the memory of a server's rebuilds, each of which holds about 50 MiB.
-const rebuildConcurrency = 4
 
 // Service has no goroutines but disk workers, which replica.Manager.Run joins.
 type Service struct {
@@ -32,6 +30,7 @@ type Service struct {
 	getThrottles maintenance.GetThrottlesFunc
 	metrics      *metrics
 	rebuildSlots chan struct{}
+	ledgers      Ledgers
 
 	membership atomic.Pointer[membership]
 
@@ -44,7 +43,7 @@ func New(manager *replica.Manager, buffers *bufferpool.Budget, getThrottles main
 	config := manager.Config()
 	s := &Service{
 		manager: manager, config: config, session: config.Session, buffers: buffers, getThrottles: getThrottles,
-		rebuildSlots: make(chan struct{}, rebuildConcurrency), disks: map[uint64]*disk{},
+		rebuildSlots: make(chan struct{}, stripeclient.RebuildConcurrency), disks: map[uint64]*disk{},
 	}
 	s.metrics = newMetrics(s)
 	s.membership.Store(new(membership))
@@ -59,6 +58,17 @@ func New(manager *replica.Manager, buffers *bufferpool.Budget, getThrottles main
 	manager.AddDiskWorker(s.runDisk)
 	return s
 }
+
+// Ledgers has, for each shard of each disk, the time before which its stripe has no deleted file. Times are Unix milliseconds.
+type Ledgers interface {
+	// GetErasureTime returns 0 if the disk has no time for the shard with name.
+	GetErasureTime(d *replica.Disk, name string) int64
+	// AdmitItem must succeed between the start of a shard's write and its first block. The cluster's status then counts the shard from erasedBefore on.
+	AdmitItem(ctx context.Context, d *replica.Disk, name string, erasedBefore int64) error
+}
+
+// SetLedgers must precede replica.Manager.Run.
+func (s *Service) SetLedgers(ledgers Ledgers) { s.ledgers = ledgers }
 
 // redirect gives err the code Misdirected, with which the caller does not count this server as unresponsive.
 func redirect(err error) error {

@@ -42,7 +42,8 @@ type pendingWrite struct {
 }
 
 // beginWrite fails while the shard has another write. Only a rebuild may replace a shard. The result is locked.
-func (d *disk) beginWrite(id shard.ID, origin shardstore.Origin, writerID uint64, blockCount int64) (*pendingWrite, error) {
+// The stripe has no file that was deleted before erasedBefore.
+func (s *Service) beginWrite(ctx context.Context, d *disk, id shard.ID, origin shardstore.Origin, writerID uint64, blockCount, erasedBefore int64) (*pendingWrite, error) {
 	w := &pendingWrite{id: id, volume: origin.Volume, writerID: writerID, blockCount: blockCount}
 	w.mutex.Lock()
 	d.mutex.Lock()
@@ -53,7 +54,10 @@ func (d *disk) beginWrite(id shard.ID, origin shardstore.Origin, writerID uint64
 	}
 	d.writes[id] = w
 	d.mutex.Unlock()
-	err := d.ReserveSpace(blockCount * shard.BlockSize)
+	err := s.ledgers.AdmitItem(ctx, d.Disk, id.String(), erasedBefore)
+	if err == nil {
+		err = d.ReserveSpace(blockCount * shard.BlockSize)
+	}
 	if err == nil {
 		if w.writer, err = d.store.CreateShard(id, origin, blockCount); err != nil {
 			d.AdjustUsedSpace(-blockCount * shard.BlockSize)
@@ -166,7 +170,7 @@ func (s *Service) lockWrite(ctx context.Context, d *disk, id shard.ID, request *
 		if err != nil {
 			return nil, err
 		}
-		return d.beginWrite(id, s.newFileOrigin(request.Volume, pending), request.Writer, int64(request.BlockCount))
+		return s.beginWrite(ctx, d, id, s.newFileOrigin(request.Volume, pending), request.Writer, int64(request.BlockCount), request.ErasedBeforeUnixMilli)
 	}
 	d.mutex.Lock()
 	w := d.writes[id]

@@ -25,26 +25,25 @@ const (
 	foregroundTimeout = 2 * time.Second
 	// backgroundTimeout includes the wait for the repair rate of a busy disk.
 	backgroundTimeout = 2 * time.Minute
-	// maxDecodeCount bounds the memory of degraded reads. Each holds a window of up to all shards.
-	maxDecodeCount = 32
 )
 
 // Client is safe for concurrent use.
 type Client struct {
 	peers       *rpc.Pool
 	hedges      hedgeBudget
-	decodeSlots *semaphore.Weighted
+	memory      Memory
+	decodeBytes *semaphore.Weighted
 
 	reads, decodedReads, hedgedReads prometheus.Counter
 }
 
 // New returns the client of one volume server. registerer may be nil.
-func New(peers *rpc.Pool, registerer prometheus.Registerer) *Client {
+func New(peers *rpc.Pool, memory Memory, registerer prometheus.Registerer) *Client {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "smalti_volume_" + name, Help: help})
 	}
 	return &Client{
-		peers: peers, decodeSlots: semaphore.NewWeighted(maxDecodeCount),
+		peers: peers, memory: memory, decodeBytes: semaphore.NewWeighted(memory.Reads.GetLimitBytes() / decodeBudgetDivisor),
 		reads:        newCounter("stripe_reads_total", "Files that were opened in a stripe."),
 		decodedReads: newCounter("degraded_reads_total", "Files in a stripe for which other shards than their own were read."),
 		hedgedReads:  newCounter("hedged_shard_reads_total", "Reads of a shard that were also decoded, because that shard was slow."),
@@ -108,11 +107,17 @@ var (
 
 // FetchDescriptor returns the encoded descriptor with descriptorDigest from any member of placement.
 func (c *Client) FetchDescriptor(ctx context.Context, placement *protocol.Stripe, descriptorDigest []byte) ([]byte, error) {
+	response, err := c.FetchDescriptorResponse(ctx, placement, descriptorDigest)
+	return response.GetEncoded(), err
+}
+
+// FetchDescriptorResponse is FetchDescriptor with the other fields of that member's response.
+func (c *Client) FetchDescriptorResponse(ctx context.Context, placement *protocol.Stripe, descriptorDigest []byte) (*protocol.ReadShardDescriptorResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
 	type result struct {
-		encoded []byte
-		err     error
+		response *protocol.ReadShardDescriptorResponse
+		err      error
 	}
 	members, failure := placement.GetMembers(), errNoMember
 	results := make(chan result, len(members))
@@ -120,15 +125,15 @@ func (c *Client) FetchDescriptor(ctx context.Context, placement *protocol.Stripe
 		var hedgeTimeout <-chan time.Time
 		if startedCount < len(members) {
 			member := members[(int(GetID(placement)[0])+startedCount)%len(members)]
-			protocol.ReadShardDescriptor.Start(c.peers.BulkClient(member.Address), newLocator(placement, member), func(encoded *rpc.Bytes, err error) {
-				results <- result{*cmp.Or(encoded, new(rpc.Bytes)), err}
+			protocol.ReadShardDescriptor.Start(c.peers.BulkClient(member.Address), newLocator(placement, member), func(response *protocol.ReadShardDescriptorResponse, err error) {
+				results <- result{response, err}
 			})
 			startedCount, hedgeTimeout = startedCount+1, time.After(hedgeDelay)
 		}
 		select {
 		case fetched := <-results:
-			if fetched.err == nil && bytes.Equal(ComputeDigest(fetched.encoded), descriptorDigest) {
-				return fetched.encoded, nil
+			if fetched.err == nil && bytes.Equal(ComputeDigest(fetched.response.Encoded), descriptorDigest) {
+				return fetched.response, nil
 			}
 			endedCount, failure = endedCount+1, cmp.Or(fetched.err, errOtherDescriptor)
 		case <-hedgeTimeout:

@@ -22,7 +22,7 @@ func encodeTestDescriptor(t testing.TB, layoutID shard.StripeID) []byte {
 		return io.NopCloser(strings.NewReader("")), nil
 	})
 	require.NoError(t, err)
-	layout, err := stripe.Encode(t.Context(), layoutID, codec.Code{DataCount: 2, ParityCount: 1}, source, slices.Repeat([]io.Writer{io.Discard}, 3))
+	layout, err := stripe.Encode(t.Context(), layoutID, codec.Code{DataCount: 2, ParityCount: 1}, source, slices.Repeat([]io.Writer{io.Discard}, 3), stripe.MaxBatchRowCount)
 	require.NoError(t, err)
 	pendingID := shard.StripeID{1}
 	encoded, err := EncodeDescriptor(&protocol.Volume{Id: 9, PendingStripe: &protocol.Stripe{Id: pendingID[:]}}, 2, layout)

@@ -140,31 +140,34 @@ func (f *File) fetchWindow(ctx context.Context, offset, length, rangeLength int6
 }
 
 func (f *File) readImage(ctx context.Context, offset int64, output []byte) error {
-	client, access, isDecoding := f.stripe.client, stripe.Access{Shards: f.shards}, false
-	access.BeginDecode = func(ctx context.Context) error {
-		if isDecoding || f.shards.mode != ForClient {
+	client, access := f.stripe.client, stripe.Access{Shards: f.shards}
+	var releaseDecode func() // It is set while the read decodes.
+	defer func() {
+		if releaseDecode != nil {
+			releaseDecode()
+		}
+	}()
+	access.BeginDecode = func(ctx context.Context) (err error) {
+		if releaseDecode != nil {
 			return nil
 		}
-		if !f.wasDecoded {
+		if !f.wasDecoded && f.shards.mode == ForClient {
 			f.wasDecoded = true
 			client.decodedReads.Inc()
 		}
-		err := client.decodeSlots.Acquire(ctx, 1)
-		isDecoding = err == nil
+		releaseDecode, err = client.reserveDecode(ctx, f.shards.mode, f.stripe.Code, len(output))
 		return err
 	}
 	if f.shards.mode == ForClient {
 		// A hedge within a decode adds only as many reads as there are slow shards.
-		access.HedgeDelay, access.TryHedge = hedgeDelay, func() bool { return isDecoding || f.tryHedge(ctx, offset) }
+		access.HedgeDelay, access.TryHedge = hedgeDelay, func() bool { return releaseDecode != nil || f.tryHedge(ctx, offset) }
 	}
 	source, err := f.stripe.OpenRange(ctx, access, offset, int64(len(output)))
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	if _, err = io.ReadFull(source, output); isDecoding {
-		client.decodeSlots.Release(1)
-	}
+	_, err = io.ReadFull(source, output)
 	return err
 }
 

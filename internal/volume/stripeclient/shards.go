@@ -34,6 +34,8 @@ const (
 	ForClient Mode = iota
 	// ForRepair reads are charged to the repair rate of their disks.
 	ForRepair
+	// ForCopy reads supply a replica that keeps to its own repair rate. Its calls would time out in the queue of a shard's rate.
+	ForCopy
 	// ForVerification is ForRepair without the page cache.
 	ForVerification
 )
@@ -75,7 +77,7 @@ func (s *Shards) ReadBlocks(ctx context.Context, id shard.ID, firstIndex int64, 
 	for _, member := range listMembers(placement, id.Index) {
 		request := &protocol.ReadShardRequest{
 			Shard: newLocator(placement, member), FirstBlock: uint64(firstIndex), ReadaheadBlockCount: uint32(readaheadCount),
-			IsBackground: s.mode != ForClient, IsFromDevice: s.mode == ForVerification,
+			IsBackground: s.mode == ForRepair || s.mode == ForVerification, IsFromDevice: s.mode == ForVerification,
 		}
 		if failure = readParts(ctx, s.stripe.client.peers.BulkClient(member.Address), request, blocks, timeout); failure == nil {
 			return nil

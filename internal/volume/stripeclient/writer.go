@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
@@ -18,8 +19,9 @@ type Writer struct {
 	request *protocol.WriteShardRequest
 }
 
-// NewWriters returns a writer for each shard of the pending stripe of volume, which has blockCount blocks in each.
-func (c *Client) NewWriters(ctx context.Context, volume *protocol.Volume, blockCount int64) ([]*Writer, error) {
+// NewWriters returns a writer for each shard of the pending stripe of volume, which has blockCount blocks in each,
+// and no file that was deleted before listingTime.
+func (c *Client) NewWriters(ctx context.Context, volume *protocol.Volume, blockCount int64, listingTime time.Time) ([]*Writer, error) {
 	placement := volume.PendingStripe
 	writers := make([]*Writer, GetShardCount(placement))
 	for index := range writers {
@@ -29,6 +31,7 @@ func (c *Client) NewWriters(ctx context.Context, volume *protocol.Volume, blockC
 		}
 		writers[index] = &Writer{ctx: ctx, client: c.peers.BulkClient(members[0].Address), request: &protocol.WriteShardRequest{
 			Shard: newLocator(placement, members[0]), Writer: rand.Uint64() | 1, Volume: volume.Id, Epoch: volume.Epoch, BlockCount: uint64(blockCount),
+			ErasedBeforeUnixMilli: listingTime.UnixMilli(),
 		}}
 	}
 	return writers, nil

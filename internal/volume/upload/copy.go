@@ -52,8 +52,9 @@ type localCopy struct {
 	target     *Target
 	uploadID   uint64
 	// writer is nil if the key already has a copy, with which the content is only compared.
-	writer   *storage.Writer
-	isStored bool
+	writer      *storage.Writer
+	endTracking func()
+	isStored    bool
 }
 
 // openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
@@ -71,8 +72,12 @@ func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (
 	if err := r.buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
 		return nil, err
 	}
-	c.writer = target.Replica.NewWriter()
+	c.writer, c.endTracking = target.Replica.NewWriter(), target.Replica.Store().TrackIncomingKeys(target.Key)
 	r.writers.Store(uploadID, c.writer)
+	if target.Replica.IsDeleted(target.Key) { // An inspection may have listed the incoming keys since CheckVote.
+		c.close()
+		return nil, storage.ErrDeleted
+	}
 	return c, nil
 }
 
@@ -110,6 +115,7 @@ func (c *localCopy) close() {
 	closeWriter := func() {
 		c.replicator.writers.CompareAndDelete(c.uploadID, c.writer)
 		c.writer.Close()
+		c.endTracking()
 		c.replicator.buffers.Unreserve(streamMemory)
 	}
 	if c.isStored {

@@ -98,12 +98,12 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.manager = replica.NewManager(replica.Config{
 		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
-		Stripes: stripeclient.New(environment.Peers, environment.Metrics),
+		Stripes: stripeclient.New(environment.Peers, stripeclient.Memory{Uploads: s.uploadBuffers, Reads: s.readBuffers}, environment.Metrics),
 	})
 	s.reads = read.New(s.manager, s.readCache)
 	s.repairs = repair.New(s.manager, s.reads)
 	s.deletes = deletion.New(s.manager, s.reads)
-	s.deleteLimiter = environment.Admission.NewDeleteLimiter(admission.VolumeServerDeleteLimit, environment.Metrics)
+	s.deleteLimiter = environment.Admission.NewVolumeDeleteLimiter(environment.Metrics)
 	s.replicator = upload.New(upload.Config{
 		SlowRequests: environment.RPC.SlowRequests,
 		Manager:      s.manager, Reads: s.reads, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
@@ -111,7 +111,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, s.newMaintainedReplica, config.Maintenance, environment.Logger, environment.Metrics)
-	s.reclaimer = reclaim.New(s.manager, s.deletes, shards.New(s.manager, s.readBuffers, s.maintenance.GetThrottles), s.maintenance, s.repairs)
+	s.reclaimer = reclaim.New(s.manager, s.deletes, shards.New(s.manager, s.readBuffers, s.maintenance.GetThrottles), s.maintenance)
 	s.encoding = encoding.New(s.manager, s.maintenance.GetThrottles)
 	s.imported = serve.New(s.session, &serve.Parts{
 		OpenDownload: s.openDownload, Manager: s.manager, Reads: s.reads, Deletes: s.deletes,

@@ -176,7 +176,9 @@ func (r *partsReader) Read(buffer []byte) (int, error) {
 	if r.current == nil && r.unopened.Length == 0 {
 		return 0, io.EOF
 	} else if r.current == nil {
-		if err := r.openNextPart(); err != nil {
+		if err := r.openNextPart(); errors.Is(err, content.ErrFileMissing) {
+			return 0, rpc.Errorf(rpc.Unavailable, "the part at offset %d is missing: %w", r.unopened.Offset, err)
+		} else if err != nil {
 			return 0, err
 		}
 	}

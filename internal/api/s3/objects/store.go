@@ -34,6 +34,7 @@ type Index interface {
 // Files is a *content.Store.
 type Files interface {
 	SaveFile(context.Context, io.Reader) (content.File, error)
+	RunLimited(ctx context.Context, write func() error) error
 	ReleaseFile(content.File)
 	OpenRange(ctx context.Context, fileID []byte, offset, length int64) (io.ReadCloser, error)
 }

@@ -1,11 +1,15 @@
 package objects
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
+	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/process/audit"
@@ -49,21 +53,8 @@ func (s *Session) PutObject(ctx context.Context, write Write, body *payload.Read
 }
 
 // saveContent saves body as a claimed file, and passes it to nameContent. If that fails, the claim is released.
-func (s *Store) saveContent(ctx context.Context, body *payload.Reader, nameContent func(*schema.Content) error) error {
-	file, err := s.saveFile(ctx, body)
-	if err != nil {
-		return err
-	}
-	saved := body.GetContent()
-	saved.FileId = file.ID
-	if err = nameContent(saved); err != nil {
-		s.config.Files.ReleaseFile(file)
-	}
-	return err
-}
-
-// saveFile buffers the content if it can, which lets the client hedge it, and streams it otherwise.
-func (s *Store) saveFile(ctx context.Context, body *payload.Reader) (_ content.File, err error) {
+// It buffers the content if it can, which lets the client hedge it, and streams it otherwise.
+func (s *Store) saveContent(ctx context.Context, body *payload.Reader, nameContent func(*schema.Content) error) (err error) {
 	buffers := s.config.UploadBuffers
 	prefix := buffers.NewContent(body.GetExpectedSize())
 	defer prefix.Release()
@@ -71,19 +62,54 @@ func (s *Store) saveFile(ctx context.Context, body *payload.Reader) (_ content.F
 		err = prefix.Fill(body, prefix.Size()+bufferpool.SegmentSize)
 		isBuffering = err == nil && prefix.Size() <= maxBufferedSize && buffers.HasRoom(bufferpool.ShareOptional)
 	}
+	isComplete := body.GetContent() != nil
+	if !isComplete && err != nil {
+		return err
+	}
+	save := func() error {
+		file, err := s.saveFile(ctx, prefix, body)
+		if err != nil {
+			return err
+		}
+		saved := body.GetContent()
+		saved.FileId = file.ID
+		if err = nameContent(saved); err != nil {
+			s.config.Files.ReleaseFile(file)
+		}
+		return err
+	}
+	if isComplete && prefix.Size() <= protocol.MaxInlineSize {
+		return s.runLimited(ctx, save)
+	}
+	return save() // The memory limit admits too few of these to overload the index.
+}
+
+// runLimited counts an answer such as PreconditionFailed as a success, since the limit follows the rate of successes.
+func (s *Store) runLimited(ctx context.Context, write func() error) error {
+	var answer error
+	err := s.config.Files.RunLimited(ctx, func() error {
+		answer = write()
+		if _, isAnswer := errors.AsType[*s3error.Error](answer); isAnswer {
+			return nil
+		}
+		return answer
+	})
+	return cmp.Or(err, answer)
+}
+
+// saveFile saves prefix, and the rest of body.
+func (s *Store) saveFile(ctx context.Context, prefix *bufferpool.Content, body *payload.Reader) (content.File, error) {
 	buffered := io.NewSectionReader(prefix, 0, int64(prefix.Size()))
 	switch isComplete := body.GetContent() != nil; {
 	case isComplete && prefix.Size() == 0:
 		return content.File{}, nil
 	case isComplete:
 		return s.config.Files.SaveFile(ctx, buffered)
-	case err != nil:
+	}
+	if err := s.config.UploadBuffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
 		return content.File{}, err
 	}
-	if err := buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
-		return content.File{}, err
-	}
-	defer buffers.Unreserve(streamMemory)
+	defer s.config.UploadBuffers.Unreserve(streamMemory)
 	return s.config.Files.SaveFile(ctx, stream{io.MultiReader(buffered, body), body.GetExpectedSize()})
 }
 
@@ -134,7 +160,7 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 			pending = append(pending, deletion)
 		}
 	}
-	return s.runInBucket(ctx, bucketName, permitWrite, func(bucket *Bucket) (err error) {
+	return s.runInBucket(ctx, bucketName, permitWrite, func(bucket *Bucket) error {
 		events := make([]audit.Event, len(pending))
 		for index, deletion := range pending {
 			events[index] = audit.Event{Action: "DeleteObject", Bucket: bucketName, Key: deletion.Key}
@@ -142,8 +168,10 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 		if err := s.recordEvents(ctx, events...); err != nil {
 			return err
 		}
-		pending, err = s.applyDeletions(ctx, bucket.Id, pending)
-		return err
+		return s.store.runLimited(ctx, func() (err error) {
+			pending, err = s.applyDeletions(ctx, bucket.Id, pending)
+			return err
+		})
 	})
 }
 

@@ -107,7 +107,7 @@ func (c *Cluster) Restart(id uint32, wiped bool) *metadata.Server {
 	}
 	return c.Register(&protocol.RegisterRequest{
 		Location: server.Location, Rack: server.Rack, Host: server.Host, ProcessId: fmt.Append(nil, c.Index()),
-		Disks: []*protocol.DiskStatus{{Disk: disk.ID, CapacityBytes: disk.CapacityBytes}},
+		Disks: []*protocol.DiskStatus{{Disk: disk.ID, CapacityBytes: disk.CapacityBytes}}, MaxClusterVersion: uint32(c.ClusterVersion()), ObservedIndex: c.Index(),
 	})
 }
 

@@ -1,7 +1,7 @@
 // Load uploads, reads and deletes files, and exits at the first call that fails or returns a wrong
 // result. "make test-upgrade" compiles it with the Go client of the previous release.
 //
-// Its arguments are the metadata nodes. For each line of input, it prints its counts after some more
+// Its arguments are the metadata nodes, and SMALTI_CA_FILE and SMALTI_TOKEN its credentials. For each line of input, it prints its counts after some more
 // calls. The line "audit" also makes it read every file, and exempt half of them from deletes.
 package main
 
@@ -9,8 +9,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -27,9 +30,10 @@ import (
 const (
 	workerCount       = 8
 	callsPerLine      = 25
-	callInterval      = 5 * time.Millisecond
 	maxDeletableCount = 100
 )
+
+var callInterval = flag.Duration("interval", 5*time.Millisecond, "delay before each call of a worker")
 
 var callCount, maxLatency atomic.Int64
 
@@ -117,7 +121,7 @@ func (w *worker) deleteFile(index int) {
 }
 
 func (w *worker) callRandomly() {
-	time.Sleep(callInterval)
+	time.Sleep(*callInterval)
 	switch choice := w.random.IntN(10); {
 	case len(w.deletable) > maxDeletableCount || choice < 2 && len(w.deletable) > 0:
 		w.deleteFile(w.random.IntN(len(w.deletable)))
@@ -161,7 +165,17 @@ func (w *worker) run() {
 }
 
 func main() {
-	shared, err := client.New(client.Config{Addresses: os.Args[1:]})
+	flag.Parse()
+	config := client.Config{Addresses: flag.Args(), Token: os.Getenv("SMALTI_TOKEN")}
+	if path := os.Getenv("SMALTI_CA_FILE"); path != "" {
+		certificate, err := os.ReadFile(path)
+		if err != nil {
+			log.Fatal(err)
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		config.TLS.RootCAs.AppendCertsFromPEM(certificate)
+	}
+	shared, err := client.New(config)
 	if err != nil {
 		log.Fatal(err)
 	}

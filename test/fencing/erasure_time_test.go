@@ -1,0 +1,199 @@
+package fencing
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const shortReclaimDeadline = 20 * time.Second
+
+var shortDeadlineOptions = options{editMetadataConfig: func(config *metaserver.Config) {
+	enableEncoding(config)
+	config.ReclaimDeadline = shortReclaimDeadline
+}}
+
+func (c *cluster) isErasureReported(deleteTime time.Time) bool {
+	return c.getStatus().Reclaim.ErasedBeforeUnixMilli > deleteTime.UnixMilli()
+}
+
+func (c *cluster) setCompactionPaused(isPaused bool) {
+	_, err := protocol.Pause.Call(c.t.Context(), c.admin, &protocol.PauseRequest{Compaction: &isPaused})
+	require.NoError(c.t, err)
+}
+
+// requireShardHoldsErasureTime keeps a lease on leased, whose stripe has a file that was deleted at deleteTime, until it is the last shard of that stripe.
+func (v *sealedVolume) requireShardHoldsErasureTime(leased storedShard, deleteTime time.Time) {
+	v.t.Helper()
+	stripeName, _, _ := strings.Cut(strings.TrimPrefix(leased.path, "/data/"), ".")
+	countShards := func() int {
+		return len(slices.DeleteFunc(v.listShardFiles(), func(path string) bool { return !strings.Contains(path, "/"+stripeName+".") }))
+	}
+	renewLease := func() {
+		_, _ = protocol.RenewShardLease.Call(v.t.Context(), v.peers.Client(leased.address), leased.locator) // countShards shows a lost lease.
+		require.False(v.t, v.isErasureReported(deleteTime), "%s has the shard %s", leased.address, leased.path)
+	}
+	v.setCompactionPaused(false)
+	v.waitUntil("one shard of the stripe remains", func() bool {
+		renewLease()
+		return countShards() == 1 && v.countFullCopies() == 0
+	})
+	for range 20 {
+		time.Sleep(250 * time.Millisecond)
+		renewLease()
+	}
+	require.Equal(v.t, 1, countShards())
+	require.EqualValues(v.t, 1, v.getStatus().Reclaim.OverdueDiskCount)
+	v.waitUntil("the status reports the erasure", func() bool { return v.isErasureReported(deleteTime) })
+	require.Zero(v.t, countShards())
+	v.requireFiles()
+}
+
+func TestMovedShardKeepsTheAgeOfItsDeletes(t *testing.T) {
+	for name, restartsTarget := range map[string]bool{"running target": false, "restarted target": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateSealedVolumeWithOptions(t, smallCodeServerCount, shortDeadlineOptions, func(v *sealedVolume) {
+				v.requestEncoding()
+				v.waitUntilConverted()
+				v.setCompactionPaused(true)
+				v.deleteFile(v.ids[5])
+				deleteTime, source := time.Now(), v.listRemoteShards()[0]
+				time.Sleep(shortReclaimDeadline)
+				_, err := protocol.DrainServer.Call(v.t.Context(), v.admin, &protocol.DrainServerRequest{Server: source.address})
+				require.NoError(v.t, err)
+				getTarget := func() storedShard { return v.listShards()[source.locator.Index] }
+				v.waitUntil("the shard has moved", func() bool { return getTarget().address != source.address })
+				if target := getTarget(); restartsTarget {
+					v.startReady(target.address, v.powerOff(target.server)...)
+				}
+				v.requireShardHoldsErasureTime(getTarget(), deleteTime)
+			})
+		})
+	}
+}
+
+func TestNewStripeKeepsTheAgeOfADeleteDuringItsEncoding(t *testing.T) {
+	simulateSealedVolumeWithOptions(t, smallCodeServerCount, shortDeadlineOptions, func(v *sealedVolume) {
+		v.setCompactionPaused(true)
+		v.requestEncoding()
+		volume := v.waitForPendingStripe()
+		encoder := v.findServer(volume.FindMember(volume.PendingStripe.EncoderReplica).Location.Address)
+		var hasListedFiles atomic.Bool
+		encoder.mounts[0].Load().SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationRead && strings.HasSuffix(path, ".data") && !hasListedFiles.Swap(true) {
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})
+		v.waitUntil("the encoder reads a file", hasListedFiles.Load)
+		v.deleteFile(v.ids[5])
+		deleteTime := time.Now()
+		v.waitUntil("the stripe is active", func() bool { return v.getState().Stripe != nil })
+		time.Sleep(shortReclaimDeadline)
+		v.requireShardHoldsErasureTime(v.listRemoteShards()[0], deleteTime)
+	})
+}
+
+func TestFailedDiskWithoutAReportBecomesOverdue(t *testing.T) {
+	simulateWith(t, 1, []int{1, 1, 1}, shortDeadlineOptions, func(c *cluster, _ []*server) {
+		c.waitUntil("the disks have reported", func() bool { return c.getStatus().Reclaim.UnknownDiskCount == 0 })
+		device := newDisk()
+		device.SetHook(func(_ vfs.Operation, path string) error {
+			if strings.Contains(path, "reclaim.json") {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
+		added := c.startReady(c.newAddress(), device)
+		require.EqualValues(c.t, 1, c.getStatus().Reclaim.UnknownDiskCount)
+		c.powerOff(added)
+		time.Sleep(shortReclaimDeadline / 2)
+		require.Zero(c.t, c.getStatus().Reclaim.OverdueDiskCount)
+		c.startMetadataNode(0, c.powerOffMetadataNode(0))
+		time.Sleep(shortReclaimDeadline/2 + 5*time.Second)
+		status := c.getStatus().Reclaim
+		require.EqualValues(c.t, 1, status.UnknownDiskCount)
+		require.EqualValues(c.t, 1, status.OverdueDiskCount)
+	})
+}
+
+func TestRemovedDiskGivesNoErasureTimeUntilItsWipeIsConfirmed(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		simulateWith(t, 1, []int{2, 2, 2, 2}, shortDeadlineOptions, func(c *cluster, _ []*server) {
+			const content = "the deleted content"
+			id := c.assign()
+			c.sendToAny(http.StatusCreated, http.MethodPut, id, content)
+			time.Sleep(2 * time.Second)
+			member := c.getVolume(id).Replicas[0]
+			confirmWipe := func() error {
+				_, err := protocol.ConfirmWiped.Call(c.t.Context(), c.admin, &protocol.ConfirmWipedRequest{Disks: []uint64{member.Disk}})
+				return err
+			}
+			require.Equal(c.t, rpc.Conflict, rpc.CodeOf(confirmWipe()))
+			owner := c.findServer(member.Location.Address)
+			disks := c.powerOff(owner)
+			c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+			deleteTime := time.Now()
+			owner = c.startReady(owner.address, slices.DeleteFunc(slices.Clone(disks), func(d disk) bool { return len(listFilesWith(d, content)) > 0 })...)
+			c.waitUntil("the disk is removed", func() bool { return len(c.getStatus().Reclaim.RemovedDisks) == 1 })
+			time.Sleep(2 * shortReclaimDeadline)
+			status := c.getStatus().Reclaim
+			require.Equal(c.t, member.Disk, status.RemovedDisks[0].Id)
+			require.Zero(c.t, status.ErasedBeforeUnixMilli)
+			require.EqualValues(c.t, 1, status.OverdueDiskCount)
+			if returns {
+				c.powerOff(owner)
+				owner = c.startReady(owner.address, disks...)
+			} else {
+				require.NoError(c.t, confirmWipe())
+			}
+			c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+			for _, device := range owner.mounts.ListDisks() {
+				require.Empty(c.t, listFilesWith(device, content))
+			}
+		})
+	}
+}
+
+func TestRunningUploadOfADeletedIDHoldsTheErasureTime(t *testing.T) {
+	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, servers []*server) {
+		const marker = "<a part of the video>"
+		id := c.assign()
+		body, sender := io.Pipe()
+		defer sender.Close()
+		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPut, "http://"+servers[0].address+"/"+id, body)
+		require.NoError(c.t, err)
+		request.ContentLength = 12 << 20
+		go func() {
+			if response, err := c.client.Do(request); err == nil {
+				c.t.Logf("the upload got %s", response.Status)
+				response.Body.Close()
+			}
+		}()
+		_, err = io.WriteString(sender, strings.Repeat(marker+strings.Repeat(" ", 1<<20), 10))
+		require.NoError(c.t, err)
+		hasContent := func() bool {
+			return slices.ContainsFunc(servers, func(s *server) bool { return len(listFilesWith(s.mounts[0].Load().Clone(), marker)) > 0 })
+		}
+		c.waitUntil("a disk has content", hasContent)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
+		deleteTime := time.Now()
+		time.Sleep(3 * time.Second)
+		require.True(c.t, hasContent())
+		require.False(c.t, c.isErasureReported(deleteTime))
+		sender.CloseWithError(io.ErrUnexpectedEOF)
+		c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+		require.False(c.t, hasContent())
+	})
+}
