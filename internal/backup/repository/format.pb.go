@@ -24,6 +24,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RefusalCause_Kind int32
+
+const (
+	// The erasure_refusal of release 0.4.0.
+	RefusalCause_UNSPECIFIED       RefusalCause_Kind = 0
+	RefusalCause_MASS_DELETE       RefusalCause_Kind = 1
+	RefusalCause_MISSING_FILES     RefusalCause_Kind = 2
+	RefusalCause_DIVERGED_METADATA RefusalCause_Kind = 3
+	RefusalCause_DIVERGED_INDEX    RefusalCause_Kind = 4
+	RefusalCause_EMPTY_INDEX       RefusalCause_Kind = 5
+)
+
+// Enum value maps for RefusalCause_Kind.
+var (
+	RefusalCause_Kind_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "MASS_DELETE",
+		2: "MISSING_FILES",
+		3: "DIVERGED_METADATA",
+		4: "DIVERGED_INDEX",
+		5: "EMPTY_INDEX",
+	}
+	RefusalCause_Kind_value = map[string]int32{
+		"UNSPECIFIED":       0,
+		"MASS_DELETE":       1,
+		"MISSING_FILES":     2,
+		"DIVERGED_METADATA": 3,
+		"DIVERGED_INDEX":    4,
+		"EMPTY_INDEX":       5,
+	}
+)
+
+func (x RefusalCause_Kind) Enum() *RefusalCause_Kind {
+	p := new(RefusalCause_Kind)
+	*p = x
+	return p
+}
+
+func (x RefusalCause_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RefusalCause_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_backup_repository_format_proto_enumTypes[0].Descriptor()
+}
+
+func (RefusalCause_Kind) Type() protoreflect.EnumType {
+	return &file_internal_backup_repository_format_proto_enumTypes[0]
+}
+
+func (x RefusalCause_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RefusalCause_Kind.Descriptor instead.
+func (RefusalCause_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // ObjectRef names an object.
 type ObjectRef struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -90,12 +149,18 @@ type Manifest struct {
 	// In id order.
 	Volumes []*VolumeSummary `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	Index   *IndexBackup     `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
-	// Why nothing is erased until an operator confirms, or empty.
+	// Why nothing is erased until an operator confirms, or empty. It joins the texts of refusal_causes.
 	ErasureRefusal string `protobuf:"bytes,8,opt,name=erasure_refusal,json=erasureRefusal,proto3" json:"erasure_refusal,omitempty"`
-	// The deletes of the retention period that no operator has confirmed.
+	// The deletes that no operator has confirmed: those of the retention period, and all during an erasure_refusal.
 	RecentDeletes []*DeleteCount `protobuf:"bytes,9,rep,name=recent_deletes,json=recentDeletes,proto3" json:"recent_deletes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Absent in a manifest of release 0.4.0.
+	RefusalCauses []*RefusalCause `protobuf:"bytes,10,rep,name=refusal_causes,json=refusalCauses,proto3" json:"refusal_causes,omitempty"`
+	// Why the backup may lack files that were saved before start_time_ms, or empty.
+	Omission string `protobuf:"bytes,11,opt,name=omission,proto3" json:"omission,omitempty"`
+	// The start_time_ms of the last backup whose cleanup has examined the objects of all generations, or 0.
+	FullCleanupTimeMs int64 `protobuf:"varint,12,opt,name=full_cleanup_time_ms,json=fullCleanupTimeMs,proto3" json:"full_cleanup_time_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -191,6 +256,89 @@ func (x *Manifest) GetRecentDeletes() []*DeleteCount {
 	return nil
 }
 
+func (x *Manifest) GetRefusalCauses() []*RefusalCause {
+	if x != nil {
+		return x.RefusalCauses
+	}
+	return nil
+}
+
+func (x *Manifest) GetOmission() string {
+	if x != nil {
+		return x.Omission
+	}
+	return ""
+}
+
+func (x *Manifest) GetFullCleanupTimeMs() int64 {
+	if x != nil {
+		return x.FullCleanupTimeMs
+	}
+	return 0
+}
+
+// RefusalCause is one thing that an operator has to confirm. A manifest has at most one for each kind and collection.
+type RefusalCause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  RefusalCause_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=smalti.backup.RefusalCause_Kind" json:"kind,omitempty"`
+	// Of a MASS_DELETE.
+	Collection    string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	Text          string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusalCause) Reset() {
+	*x = RefusalCause{}
+	mi := &file_internal_backup_repository_format_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalCause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalCause) ProtoMessage() {}
+
+func (x *RefusalCause) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_repository_format_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalCause.ProtoReflect.Descriptor instead.
+func (*RefusalCause) Descriptor() ([]byte, []int) {
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RefusalCause) GetKind() RefusalCause_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return RefusalCause_UNSPECIFIED
+}
+
+func (x *RefusalCause) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *RefusalCause) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // DeleteCount has the deletes of one collection that one backup has found, without expiries.
 type DeleteCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +351,7 @@ type DeleteCount struct {
 
 func (x *DeleteCount) Reset() {
 	*x = DeleteCount{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[2]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +363,7 @@ func (x *DeleteCount) String() string {
 func (*DeleteCount) ProtoMessage() {}
 
 func (x *DeleteCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[2]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +376,7 @@ func (x *DeleteCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCount.ProtoReflect.Descriptor instead.
 func (*DeleteCount) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{2}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeleteCount) GetTimeMs() int64 {
@@ -282,7 +430,7 @@ type VolumeSummary struct {
 
 func (x *VolumeSummary) Reset() {
 	*x = VolumeSummary{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[3]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +442,7 @@ func (x *VolumeSummary) String() string {
 func (*VolumeSummary) ProtoMessage() {}
 
 func (x *VolumeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[3]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +455,7 @@ func (x *VolumeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeSummary.ProtoReflect.Descriptor instead.
 func (*VolumeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{3}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VolumeSummary) GetVolume() uint32 {
@@ -424,7 +572,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[4]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +584,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[4]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +597,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VolumeRecord) GetDescription() *protocol.VolumeDescription {
@@ -493,7 +641,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[5]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +653,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[5]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +666,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Segment) GetName() string {
@@ -548,7 +696,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[6]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +708,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[6]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +721,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{6}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Deletion) GetGeneration() uint64 {
@@ -612,7 +760,7 @@ type IndexBackup struct {
 
 func (x *IndexBackup) Reset() {
 	*x = IndexBackup{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[7]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +772,7 @@ func (x *IndexBackup) String() string {
 func (*IndexBackup) ProtoMessage() {}
 
 func (x *IndexBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[7]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +785,7 @@ func (x *IndexBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBackup.ProtoReflect.Descriptor instead.
 func (*IndexBackup) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{7}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexBackup) GetPoints() []*IndexPoint {
@@ -665,15 +813,17 @@ type IndexPoint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId int64                  `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// When a backup took the next point, or 0.
+	// When a backup had taken the next point, or 0.
 	SupersededTimeMs int64 `protobuf:"varint,3,opt,name=superseded_time_ms,json=supersededTimeMs,proto3" json:"superseded_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When a backup found that the index had deleted the files which only this and earlier points name, or 0. The retention starts then.
+	CollectedTimeMs int64 `protobuf:"varint,4,opt,name=collected_time_ms,json=collectedTimeMs,proto3" json:"collected_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IndexPoint) Reset() {
 	*x = IndexPoint{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[8]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +835,7 @@ func (x *IndexPoint) String() string {
 func (*IndexPoint) ProtoMessage() {}
 
 func (x *IndexPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[8]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +848,7 @@ func (x *IndexPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPoint.ProtoReflect.Descriptor instead.
 func (*IndexPoint) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{8}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexPoint) GetHistoryId() int64 {
@@ -722,6 +872,13 @@ func (x *IndexPoint) GetSupersededTimeMs() int64 {
 	return 0
 }
 
+func (x *IndexPoint) GetCollectedTimeMs() int64 {
+	if x != nil {
+		return x.CollectedTimeMs
+	}
+	return 0
+}
+
 type IndexFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the archive.
@@ -729,13 +886,17 @@ type IndexFile struct {
 	Object *ObjectRef `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	// That of the last point that needs the file.
 	SupersededTimeMs int64 `protobuf:"varint,3,opt,name=superseded_time_ms,json=supersededTimeMs,proto3" json:"superseded_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The points that were superseded up to this time do not need the file. It is 0 in a file of release 0.4.0.
+	AddedTimeMs int64 `protobuf:"varint,4,opt,name=added_time_ms,json=addedTimeMs,proto3" json:"added_time_ms,omitempty"`
+	// The file's id in the cluster. Unlike name, it differs between the histories before and after a rollback.
+	SourceId      string `protobuf:"bytes,5,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[9]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +908,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[9]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +921,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{9}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexFile) GetName() string {
@@ -784,21 +945,37 @@ func (x *IndexFile) GetSupersededTimeMs() int64 {
 	return 0
 }
 
+func (x *IndexFile) GetAddedTimeMs() int64 {
+	if x != nil {
+		return x.AddedTimeMs
+	}
+	return 0
+}
+
+func (x *IndexFile) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
+	}
+	return ""
+}
+
 // Run is an attempt at one generation. It tells the hosts of a shared backup to start.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The files that earlier generations have found deleted up to this time are erased. 0 erases none.
 	ErasureTimeMs int64 `protobuf:"varint,2,opt,name=erasure_time_ms,json=erasureTimeMs,proto3" json:"erasure_time_ms,omitempty"`
-	// The operator has confirmed the previous manifest's erasure_refusal.
-	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The operator has confirmed the files that the previous manifest counts as missing.
+	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The cluster cannot tell which drops since the previous manifest were waivers.
+	HasUnexplainedDrops bool `protobuf:"varint,4,opt,name=has_unexplained_drops,json=hasUnexplainedDrops,proto3" json:"has_unexplained_drops,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[10]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +987,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[10]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1000,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{10}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Run) GetId() uint64 {
@@ -847,10 +1024,18 @@ func (x *Run) GetIsConfirmed() bool {
 	return false
 }
 
+func (x *Run) GetHasUnexplainedDrops() bool {
+	if x != nil {
+		return x.HasUnexplainedDrops
+	}
+	return false
+}
+
 // Progress has work that a later Run of the same generation can keep.
 type Progress struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Volumes []*VolumeSummary       `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their records have every file that the previous manifest has, except for damaged ones, and confirm no loss.
+	Volumes []*VolumeSummary `protobuf:"bytes,4,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// Of volumes that had no new summary yet.
 	Segments      []*PendingSegment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	IndexFiles    []*IndexFile      `protobuf:"bytes,3,rep,name=index_files,json=indexFiles,proto3" json:"index_files,omitempty"`
@@ -860,7 +1045,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[11]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1057,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[11]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1070,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{11}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetVolumes() []*VolumeSummary {
@@ -920,7 +1105,7 @@ type PendingSegment struct {
 
 func (x *PendingSegment) Reset() {
 	*x = PendingSegment{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[12]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1117,7 @@ func (x *PendingSegment) String() string {
 func (*PendingSegment) ProtoMessage() {}
 
 func (x *PendingSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[12]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1130,7 @@ func (x *PendingSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSegment.ProtoReflect.Descriptor instead.
 func (*PendingSegment) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{12}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingSegment) GetVolume() uint32 {
@@ -980,7 +1165,7 @@ type RangeResult struct {
 
 func (x *RangeResult) Reset() {
 	*x = RangeResult{}
-	mi := &file_internal_backup_repository_format_proto_msgTypes[13]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1177,7 @@ func (x *RangeResult) String() string {
 func (*RangeResult) ProtoMessage() {}
 
 func (x *RangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_repository_format_proto_msgTypes[13]
+	mi := &file_internal_backup_repository_format_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1190,7 @@ func (x *RangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResult.ProtoReflect.Descriptor instead.
 func (*RangeResult) Descriptor() ([]byte, []int) {
-	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{13}
+	return file_internal_backup_repository_format_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeResult) GetRange() *protocol.VolumeIDRange {
@@ -1029,7 +1214,7 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"'internal/backup/repository/format.proto\x12\rsmalti.backup\x1a&internal/cluster/protocol/backup.proto\"7\n" +
 	"\tObjectRef\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\xa1\x03\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\xb2\x04\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1041,7 +1226,24 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\avolumes\x18\x06 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x120\n" +
 	"\x05index\x18\a \x01(\v2\x1a.smalti.backup.IndexBackupR\x05index\x12'\n" +
 	"\x0ferasure_refusal\x18\b \x01(\tR\x0eerasureRefusal\x12A\n" +
-	"\x0erecent_deletes\x18\t \x03(\v2\x1a.smalti.backup.DeleteCountR\rrecentDeletes\"e\n" +
+	"\x0erecent_deletes\x18\t \x03(\v2\x1a.smalti.backup.DeleteCountR\rrecentDeletes\x12B\n" +
+	"\x0erefusal_causes\x18\n" +
+	" \x03(\v2\x1b.smalti.backup.RefusalCauseR\rrefusalCauses\x12\x1a\n" +
+	"\bomission\x18\v \x01(\tR\bomission\x12/\n" +
+	"\x14full_cleanup_time_ms\x18\f \x01(\x03R\x11fullCleanupTimeMs\"\xf1\x01\n" +
+	"\fRefusalCause\x124\n" +
+	"\x04kind\x18\x01 \x01(\x0e2 .smalti.backup.RefusalCause.KindR\x04kind\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\"w\n" +
+	"\x04Kind\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vMASS_DELETE\x10\x01\x12\x11\n" +
+	"\rMISSING_FILES\x10\x02\x12\x15\n" +
+	"\x11DIVERGED_METADATA\x10\x03\x12\x12\n" +
+	"\x0eDIVERGED_INDEX\x10\x04\x12\x0f\n" +
+	"\vEMPTY_INDEX\x10\x05\"e\n" +
 	"\vDeleteCount\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
 	"\n" +
@@ -1092,26 +1294,30 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x06points\x18\x01 \x03(\v2\x19.smalti.backup.IndexPointR\x06points\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.smalti.backup.IndexFileR\x05files\x12\x1f\n" +
 	"\vaccess_keys\x18\x03 \x03(\fR\n" +
-	"accessKeys\"u\n" +
+	"accessKeys\"\xa1\x01\n" +
 	"\n" +
 	"IndexPoint\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x03R\thistoryId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
-	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\"\x7f\n" +
+	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12*\n" +
+	"\x11collected_time_ms\x18\x04 \x01(\x03R\x0fcollectedTimeMs\"\xc0\x01\n" +
 	"\tIndexFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x06object\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06object\x12,\n" +
-	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\"`\n" +
+	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12\"\n" +
+	"\radded_time_ms\x18\x04 \x01(\x03R\vaddedTimeMs\x12\x1b\n" +
+	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\x94\x01\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0ferasure_time_ms\x18\x02 \x01(\x03R\rerasureTimeMs\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\xb8\x01\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x122\n" +
+	"\x15has_unexplained_drops\x18\x04 \x01(\bR\x13hasUnexplainedDrops\"\xbe\x01\n" +
 	"\bProgress\x126\n" +
-	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x129\n" +
+	"\avolumes\x18\x04 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x129\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1d.smalti.backup.PendingSegmentR\bsegments\x129\n" +
 	"\vindex_files\x18\x03 \x03(\v2\x18.smalti.backup.IndexFileR\n" +
-	"indexFiles\"r\n" +
+	"indexFilesJ\x04\b\x01\x10\x02\"r\n" +
 	"\x0ePendingSegment\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x120\n" +
@@ -1132,49 +1338,54 @@ func file_internal_backup_repository_format_proto_rawDescGZIP() []byte {
 	return file_internal_backup_repository_format_proto_rawDescData
 }
 
-var file_internal_backup_repository_format_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_backup_repository_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_backup_repository_format_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_backup_repository_format_proto_goTypes = []any{
-	(*ObjectRef)(nil),                   // 0: smalti.backup.ObjectRef
-	(*Manifest)(nil),                    // 1: smalti.backup.Manifest
-	(*DeleteCount)(nil),                 // 2: smalti.backup.DeleteCount
-	(*VolumeSummary)(nil),               // 3: smalti.backup.VolumeSummary
-	(*VolumeRecord)(nil),                // 4: smalti.backup.VolumeRecord
-	(*Segment)(nil),                     // 5: smalti.backup.Segment
-	(*Deletion)(nil),                    // 6: smalti.backup.Deletion
-	(*IndexBackup)(nil),                 // 7: smalti.backup.IndexBackup
-	(*IndexPoint)(nil),                  // 8: smalti.backup.IndexPoint
-	(*IndexFile)(nil),                   // 9: smalti.backup.IndexFile
-	(*Run)(nil),                         // 10: smalti.backup.Run
-	(*Progress)(nil),                    // 11: smalti.backup.Progress
-	(*PendingSegment)(nil),              // 12: smalti.backup.PendingSegment
-	(*RangeResult)(nil),                 // 13: smalti.backup.RangeResult
-	(*protocol.ClusterDescription)(nil), // 14: smalti.protocol.ClusterDescription
-	(*protocol.VolumeDescription)(nil),  // 15: smalti.protocol.VolumeDescription
-	(*protocol.VolumeIDRange)(nil),      // 16: smalti.protocol.VolumeIDRange
+	(RefusalCause_Kind)(0),              // 0: smalti.backup.RefusalCause.Kind
+	(*ObjectRef)(nil),                   // 1: smalti.backup.ObjectRef
+	(*Manifest)(nil),                    // 2: smalti.backup.Manifest
+	(*RefusalCause)(nil),                // 3: smalti.backup.RefusalCause
+	(*DeleteCount)(nil),                 // 4: smalti.backup.DeleteCount
+	(*VolumeSummary)(nil),               // 5: smalti.backup.VolumeSummary
+	(*VolumeRecord)(nil),                // 6: smalti.backup.VolumeRecord
+	(*Segment)(nil),                     // 7: smalti.backup.Segment
+	(*Deletion)(nil),                    // 8: smalti.backup.Deletion
+	(*IndexBackup)(nil),                 // 9: smalti.backup.IndexBackup
+	(*IndexPoint)(nil),                  // 10: smalti.backup.IndexPoint
+	(*IndexFile)(nil),                   // 11: smalti.backup.IndexFile
+	(*Run)(nil),                         // 12: smalti.backup.Run
+	(*Progress)(nil),                    // 13: smalti.backup.Progress
+	(*PendingSegment)(nil),              // 14: smalti.backup.PendingSegment
+	(*RangeResult)(nil),                 // 15: smalti.backup.RangeResult
+	(*protocol.ClusterDescription)(nil), // 16: smalti.protocol.ClusterDescription
+	(*protocol.VolumeDescription)(nil),  // 17: smalti.protocol.VolumeDescription
+	(*protocol.VolumeIDRange)(nil),      // 18: smalti.protocol.VolumeIDRange
 }
 var file_internal_backup_repository_format_proto_depIdxs = []int32{
-	14, // 0: smalti.backup.Manifest.cluster:type_name -> smalti.protocol.ClusterDescription
-	3,  // 1: smalti.backup.Manifest.volumes:type_name -> smalti.backup.VolumeSummary
-	7,  // 2: smalti.backup.Manifest.index:type_name -> smalti.backup.IndexBackup
-	2,  // 3: smalti.backup.Manifest.recent_deletes:type_name -> smalti.backup.DeleteCount
-	0,  // 4: smalti.backup.VolumeSummary.record:type_name -> smalti.backup.ObjectRef
-	15, // 5: smalti.backup.VolumeRecord.description:type_name -> smalti.protocol.VolumeDescription
-	5,  // 6: smalti.backup.VolumeRecord.segments:type_name -> smalti.backup.Segment
-	6,  // 7: smalti.backup.VolumeRecord.deletions:type_name -> smalti.backup.Deletion
-	8,  // 8: smalti.backup.IndexBackup.points:type_name -> smalti.backup.IndexPoint
-	9,  // 9: smalti.backup.IndexBackup.files:type_name -> smalti.backup.IndexFile
-	0,  // 10: smalti.backup.IndexFile.object:type_name -> smalti.backup.ObjectRef
-	3,  // 11: smalti.backup.Progress.volumes:type_name -> smalti.backup.VolumeSummary
-	12, // 12: smalti.backup.Progress.segments:type_name -> smalti.backup.PendingSegment
-	9,  // 13: smalti.backup.Progress.index_files:type_name -> smalti.backup.IndexFile
-	5,  // 14: smalti.backup.PendingSegment.segment:type_name -> smalti.backup.Segment
-	16, // 15: smalti.backup.RangeResult.range:type_name -> smalti.protocol.VolumeIDRange
-	3,  // 16: smalti.backup.RangeResult.volumes:type_name -> smalti.backup.VolumeSummary
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 0: smalti.backup.Manifest.cluster:type_name -> smalti.protocol.ClusterDescription
+	5,  // 1: smalti.backup.Manifest.volumes:type_name -> smalti.backup.VolumeSummary
+	9,  // 2: smalti.backup.Manifest.index:type_name -> smalti.backup.IndexBackup
+	4,  // 3: smalti.backup.Manifest.recent_deletes:type_name -> smalti.backup.DeleteCount
+	3,  // 4: smalti.backup.Manifest.refusal_causes:type_name -> smalti.backup.RefusalCause
+	0,  // 5: smalti.backup.RefusalCause.kind:type_name -> smalti.backup.RefusalCause.Kind
+	1,  // 6: smalti.backup.VolumeSummary.record:type_name -> smalti.backup.ObjectRef
+	17, // 7: smalti.backup.VolumeRecord.description:type_name -> smalti.protocol.VolumeDescription
+	7,  // 8: smalti.backup.VolumeRecord.segments:type_name -> smalti.backup.Segment
+	8,  // 9: smalti.backup.VolumeRecord.deletions:type_name -> smalti.backup.Deletion
+	10, // 10: smalti.backup.IndexBackup.points:type_name -> smalti.backup.IndexPoint
+	11, // 11: smalti.backup.IndexBackup.files:type_name -> smalti.backup.IndexFile
+	1,  // 12: smalti.backup.IndexFile.object:type_name -> smalti.backup.ObjectRef
+	5,  // 13: smalti.backup.Progress.volumes:type_name -> smalti.backup.VolumeSummary
+	14, // 14: smalti.backup.Progress.segments:type_name -> smalti.backup.PendingSegment
+	11, // 15: smalti.backup.Progress.index_files:type_name -> smalti.backup.IndexFile
+	7,  // 16: smalti.backup.PendingSegment.segment:type_name -> smalti.backup.Segment
+	18, // 17: smalti.backup.RangeResult.range:type_name -> smalti.protocol.VolumeIDRange
+	5,  // 18: smalti.backup.RangeResult.volumes:type_name -> smalti.backup.VolumeSummary
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_repository_format_proto_init() }
@@ -1187,13 +1398,14 @@ func file_internal_backup_repository_format_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_repository_format_proto_rawDesc), len(file_internal_backup_repository_format_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_backup_repository_format_proto_goTypes,
 		DependencyIndexes: file_internal_backup_repository_format_proto_depIdxs,
+		EnumInfos:         file_internal_backup_repository_format_proto_enumTypes,
 		MessageInfos:      file_internal_backup_repository_format_proto_msgTypes,
 	}.Build()
 	File_internal_backup_repository_format_proto = out.File

@@ -90,6 +90,13 @@ type BackupRecord struct {
 	VolumeCeiling uint32 `protobuf:"varint,1,opt,name=volume_ceiling,json=volumeCeiling,proto3" json:"volume_ceiling,omitempty"`
 	// When the last complete backup began, or 0.
 	StartTimeUnix int64 `protobuf:"varint,2,opt,name=start_time_unix,json=startTimeUnix,proto3" json:"start_time_unix,omitempty"`
+	// The remaining fields are kept from cluster version 5 on.
+	// Hashes of the locations of the targets, least recently used first. A request adds its own.
+	TargetHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=target_hashes,json=targetHashes,proto3" json:"target_hashes,omitempty"`
+	// A backup has completed without naming its target. A request cannot set it.
+	HasUnlistedTargets bool `protobuf:"varint,4,opt,name=has_unlisted_targets,json=hasUnlistedTargets,proto3" json:"has_unlisted_targets,omitempty"`
+	// The volumes that were dropped with all their disks lost, so without a delete of their files. A request cannot add one.
+	WaivedVolumes []uint32 `protobuf:"varint,5,rep,packed,name=waived_volumes,json=waivedVolumes,proto3" json:"waived_volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +143,27 @@ func (x *BackupRecord) GetStartTimeUnix() int64 {
 		return x.StartTimeUnix
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetTargetHashes() []uint64 {
+	if x != nil {
+		return x.TargetHashes
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetHasUnlistedTargets() bool {
+	if x != nil {
+		return x.HasUnlistedTargets
+	}
+	return false
+}
+
+func (x *BackupRecord) GetWaivedVolumes() []uint32 {
+	if x != nil {
+		return x.WaivedVolumes
+	}
+	return nil
 }
 
 // VolumeIDRange includes both ends.
@@ -258,8 +286,13 @@ type ClusterDescription struct {
 	IsRestoring bool   `protobuf:"varint,11,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// Why no restore can begin, or empty.
 	RestoreRefusal string `protobuf:"bytes,12,opt,name=restore_refusal,json=restoreRefusal,proto3" json:"restore_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ListFilesResponse.
+	MayLackVolumes bool `protobuf:"varint,20,opt,name=may_lack_volumes,json=mayLackVolumes,proto3" json:"may_lack_volumes,omitempty"`
+	// The volumes with Volume.may_lack_files, apart from those of unfinished uploads and of the index's archive.
+	IncompleteVolumes []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
+	ClusterVersion    uint32   `protobuf:"varint,22,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterDescription) Reset() {
@@ -374,6 +407,27 @@ func (x *ClusterDescription) GetRestoreRefusal() string {
 		return x.RestoreRefusal
 	}
 	return ""
+}
+
+func (x *ClusterDescription) GetMayLackVolumes() bool {
+	if x != nil {
+		return x.MayLackVolumes
+	}
+	return false
+}
+
+func (x *ClusterDescription) GetIncompleteVolumes() []uint32 {
+	if x != nil {
+		return x.IncompleteVolumes
+	}
+	return nil
+}
+
+func (x *ClusterDescription) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // ClusterLoad is one node's estimate. It needs no majority.
@@ -744,8 +798,10 @@ type VolumeExport struct {
 	// Every tombstone precedes this time.
 	LatestTimeMs    int64 `protobuf:"varint,7,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	IsBeingRestored bool  `protobuf:"varint,8,opt,name=is_being_restored,json=isBeingRestored,proto3" json:"is_being_restored,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The volume is in BackupRecord.waived_volumes.
+	IsWaived      bool `protobuf:"varint,20,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeExport) Reset() {
@@ -830,6 +886,13 @@ func (x *VolumeExport) GetLatestTimeMs() int64 {
 func (x *VolumeExport) GetIsBeingRestored() bool {
 	if x != nil {
 		return x.IsBeingRestored
+	}
+	return false
+}
+
+func (x *VolumeExport) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
 	}
 	return false
 }
@@ -992,15 +1055,18 @@ var File_internal_cluster_protocol_backup_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/protocol/backup.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a\"internal/log/history/history.proto\"]\n" +
+	"&internal/cluster/protocol/backup.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a\"internal/log/history/history.proto\"\xdb\x01\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0evolume_ceiling\x18\x01 \x01(\rR\rvolumeCeiling\x12&\n" +
-	"\x0fstart_time_unix\x18\x02 \x01(\x03R\rstartTimeUnix\"9\n" +
+	"\x0fstart_time_unix\x18\x02 \x01(\x03R\rstartTimeUnix\x12#\n" +
+	"\rtarget_hashes\x18\x03 \x03(\x06R\ftargetHashes\x120\n" +
+	"\x14has_unlisted_targets\x18\x04 \x01(\bR\x12hasUnlistedTargets\x12%\n" +
+	"\x0ewaived_volumes\x18\x05 \x03(\rR\rwaivedVolumes\"9\n" +
 	"\rVolumeIDRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"]\n" +
 	"\x16DescribeClusterRequest\x12C\n" +
-	"\x10earlier_position\x18\x01 \x01(\v2\x18.smalti.history.PositionR\x0fearlierPosition\"\xd2\x04\n" +
+	"\x10earlier_position\x18\x01 \x01(\v2\x18.smalti.history.PositionR\x0fearlierPosition\"\xd4\x05\n" +
 	"\x12ClusterDescription\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\fhas_diverged\x18\x02 \x01(\bR\vhasDiverged\x12(\n" +
@@ -1016,7 +1082,10 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"restore_id\x18\n" +
 	" \x01(\x06R\trestoreId\x12!\n" +
 	"\fis_restoring\x18\v \x01(\bR\visRestoring\x12'\n" +
-	"\x0frestore_refusal\x18\f \x01(\tR\x0erestoreRefusal\"T\n" +
+	"\x0frestore_refusal\x18\f \x01(\tR\x0erestoreRefusal\x12(\n" +
+	"\x10may_lack_volumes\x18\x14 \x01(\bR\x0emayLackVolumes\x12-\n" +
+	"\x12incomplete_volumes\x18\x15 \x03(\rR\x11incompleteVolumes\x12'\n" +
+	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion\"T\n" +
 	"\vClusterLoad\x12\x1d\n" +
 	"\n" +
 	"disk_count\x18\x01 \x01(\rR\tdiskCount\x12&\n" +
@@ -1042,7 +1111,7 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"\fexpiry_marks\x18\x04 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\x124\n" +
 	"\x06import\x18\x05 \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\"-\n" +
 	"\x13ExportVolumeRequest\x12\x16\n" +
-	"\x06volume\x18\x01 \x01(\rR\x06volume\"\xb4\x02\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\"\xd1\x02\n" +
 	"\fVolumeExport\x12D\n" +
 	"\vdescription\x18\x01 \x01(\v2\".smalti.protocol.VolumeDescriptionR\vdescription\x12\x1d\n" +
 	"\n" +
@@ -1053,7 +1122,8 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12$\n" +
 	"\x0elatest_time_ms\x18\a \x01(\x03R\flatestTimeMs\x12*\n" +
-	"\x11is_being_restored\x18\b \x01(\bR\x0fisBeingRestored\"\x82\x04\n" +
+	"\x11is_being_restored\x18\b \x01(\bR\x0fisBeingRestored\x12\x1b\n" +
+	"\tis_waived\x18\x14 \x01(\bR\bisWaived\"\x82\x04\n" +
 	"\x14ChangeRestoreRequest\x12D\n" +
 	"\x06action\x18\x01 \x01(\x0e2,.smalti.protocol.ChangeRestoreRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
