@@ -30,8 +30,10 @@ type NodeVersion struct {
 	Build string `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest cluster version that the binary supports.
 	MaxClusterVersion uint32 `protobuf:"varint,2,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster version in the state of a metadata node, which may lag. Other nodes and release 0.4.0 omit it.
+	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeVersion) Reset() {
@@ -74,6 +76,13 @@ func (x *NodeVersion) GetBuild() string {
 func (x *NodeVersion) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeVersion) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -323,10 +332,11 @@ var File_internal_cluster_protocol_version_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_version_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/version.proto\x12\x0fsmalti.protocol\"S\n" +
+	"'internal/cluster/protocol/version.proto\x12\x0fsmalti.protocol\"|\n" +
 	"\vNodeVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
-	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xd5\x01\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\xd5\x01\n" +
 	"\x10FinalizeResponse\x128\n" +
 	"\x18previous_cluster_version\x18\x01 \x01(\rR\x16previousClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x120\n" +

@@ -14,10 +14,12 @@ const (
 	Cluster3 Cluster = 3
 	// Cluster4 has the formats of release 0.4.0.
 	Cluster4 Cluster = 4
+	// Cluster5 has the formats of release 0.4.1.
+	Cluster5 Cluster = 5
 	// MinServing is the lowest version at which this binary serves clients.
 	MinServing = Cluster3
 	// MaxCluster is the highest version that this binary supports, and that of a new cluster.
-	MaxCluster = Cluster4
+	MaxCluster = Cluster5
 )
 
 // DecodeCluster returns the version in a protobuf field. Release 0.1.0 leaves such fields at 0.

@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the latest entry of CHANGELOG.md. The packaging reads it from this line.
-const Release = "0.4.0"
+const Release = "0.4.1"
 
 // commit is set by the Makefile.
 var commit string

@@ -44,6 +44,8 @@ type Config struct {
 	Settings *schema.Settings
 	// Files may be nil, in which case the garbage stays queued.
 	Files Files
+	// IsFinalized reports whether the metadata is known to have version.MaxCluster. It is nil for an index without a cluster.
+	IsFinalized func(context.Context) bool
 }
 
 // Files are the cluster's files that rows own.

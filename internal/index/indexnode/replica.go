@@ -75,6 +75,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 			return err
 		})
 		group.Go(func() error { return r.reportPeriodically(ctx) })
+		group.Go(func() error { return r.raiseVersion(ctx) })
 		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })
 		group.Go(func() error { return r.applyLifecycleRules(ctx) })
 		if n.config.Archive != nil {

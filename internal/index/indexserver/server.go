@@ -8,6 +8,9 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -33,10 +36,17 @@ func New(config indexnode.Config, metadataAddresses []string, environment node.E
 	s := &Server{files: files}
 	config.Authorize, config.Peers, config.Logger = environment.AuthorizeConnection, environment.Peers, environment.Logger
 	config.Files, config.Archive = clusterfiles.Content{Cluster: files}, clusterfiles.NewArchiveStorage(files)
-	config.Audit = environment.Audit
+	config.Audit, config.IsFinalized = environment.Audit, s.isFinalized
 	s.node = indexnode.New(config)
 	registerMetrics(environment.Metrics, s.node)
 	return s, nil
+}
+
+func (s *Server) isFinalized(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	response, err := protocol.GetNodeVersion.CallAny(ctx, s.files.MetadataNodes(), new(protocol.Empty))
+	return err == nil && version.Cluster(response.ClusterVersion) >= version.MaxCluster
 }
 
 // Run implements node.Service.

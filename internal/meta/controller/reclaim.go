@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -132,7 +133,7 @@ func summarizeReclaim(disks []reclaimDisk, now time.Time, deadline time.Duration
 // A later round repeats whatever fails.
 func (c *Controller) recordSilentDisks(ctx context.Context) {
 	now := c.stripes.getTime()
-	if c.roundCount%silentDiskRoundCount != 0 || c.state.CheckFinalized() != nil || now.IsZero() {
+	if c.roundCount%silentDiskRoundCount != 0 || c.state.ClusterVersion() < version.Cluster5 || now.IsZero() {
 		return
 	}
 	var servers []*protocol.ServerStatus

@@ -36,7 +36,7 @@ const (
 	ConfigureServer_SET_MAINTENANCE ConfigureServer_Action = 4
 	// Ends the maintenance unless its end is after time_unix.
 	ConfigureServer_EXPIRE_MAINTENANCE ConfigureServer_Action = 5
-	// From cluster version 4 on. Adds each of silent_disks, or sets its time if it has none. A time of 0 removes it, unless it has left its server.
+	// From cluster version 5 on. Adds each of silent_disks, or sets its time if it has none. A time of 0 removes it, unless it has left its server.
 	ConfigureServer_RECORD_SILENT_DISKS ConfigureServer_Action = 6
 	// Removes the records of silent_disks.
 	ConfigureServer_CONFIRM_WIPED ConfigureServer_Action = 7
@@ -1682,7 +1682,7 @@ type VolumeChange struct {
 	Expiry *protocol.ExpiryMark `protobuf:"bytes,50,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// With ADD_REPLICA, it needs an active stripe that is not retiring. From cluster version 4 on.
 	IsIndex bool `protobuf:"varint,70,opt,name=is_index,json=isIndex,proto3" json:"is_index,omitempty"`
-	// With ADD_REPLICA: an operator requested the move. It has no effect below cluster version 4.
+	// With ADD_REPLICA: an operator requested the move. It has no effect below cluster version 5.
 	IsPinned      bool          `protobuf:"varint,16,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	Stripe        *StripeChange `protobuf:"bytes,71,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -75,7 +75,8 @@ func TestSnapshotFormatVersions(t *testing.T) {
 	require.NoError(t, putVersion(4))
 	require.NoError(t, putVersion(5))
 	require.NoError(t, putVersion(6))
-	require.ErrorContains(t, putVersion(7), "format version is 7, but this binary reads versions 3 to 6")
+	require.NoError(t, putVersion(7))
+	require.ErrorContains(t, putVersion(8), "format version is 8, but this binary reads versions 3 to 7")
 }
 
 // FuzzRestore checks that a record is refused, or else restored to a state whose

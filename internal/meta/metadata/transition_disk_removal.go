@@ -7,7 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-// SilentDisk is a disk that is absent, has no reclaim report, or has left its server. From cluster version 4 on.
+// SilentDisk is a disk that is absent, has no reclaim report, or has left its server. From cluster version 5 on.
 type SilentDisk struct {
 	// ID is 0 for the directories that could not be opened.
 	ID uint64
@@ -45,7 +45,7 @@ func (s *State) ListServersWithSilentDisks() (servers []*Server) {
 // storeServer makes server visible to readers, and records the disks that it has lost. No reader may have server yet.
 func (t transition) storeServer(server *Server) {
 	entry := t.touchServer(server.ID)
-	if previous := entry.ordered.Load(); previous != nil && t.version.Get() >= version.Cluster4 {
+	if previous := entry.ordered.Load(); previous != nil && t.version.Get() >= version.Cluster5 {
 		for _, disk := range previous.Disks {
 			if previous.HasMemberDisk(disk.ID) && !server.HasMemberDisk(disk.ID) {
 				server.ensureSilentDisk(disk.ID).IsRemoved = true
@@ -66,8 +66,8 @@ func (s *Server) HasMemberDisk(id uint64) bool {
 
 // changeSilentDisks skips the changes that have become void since their proposal.
 func (t transition) changeSilentDisks(command *ConfigureServer) error {
-	if t.version.Get() < version.Cluster4 {
-		return newInvalidError("action %v needs cluster version 4", command.Action)
+	if t.version.Get() < version.Cluster5 {
+		return newInvalidError("action %v needs cluster version 5", command.Action)
 	}
 	for _, change := range command.SilentDisks {
 		previous := t.getServer(change.Server)

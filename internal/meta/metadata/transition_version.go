@@ -36,6 +36,14 @@ func (s *State) CheckFinalized() error {
 	return nil
 }
 
+// CheckVersion is CheckFinalized for a command or field of the required version.
+func (s *State) CheckVersion(required version.Cluster) error {
+	if s.ClusterVersion() < required {
+		return fmt.Errorf(`the operation needs cluster version %d; run "smalti admin finalize" first`, required)
+	}
+	return nil
+}
+
 // KeepsHistory is replog.Config.KeepsHistory.
 func (s *State) KeepsHistory() bool { return s.ClusterVersion() >= version.Cluster2 }
 

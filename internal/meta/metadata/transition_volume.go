@@ -217,7 +217,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		volume.State = max(volume.State, Draining)
 		return t.appendReplica(volume, change.Target, ReplicaPlacement{
 			KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes, IsIndex: change.IsIndex,
-			IsPinned: change.IsPinned && t.version.Get() >= version.Cluster4,
+			IsPinned: change.IsPinned && t.version.Get() >= version.Cluster5,
 		})
 	case VolumeChange_REMOVE_REPLICA:
 		if change.KeepsUncommitted && t.version.Get() >= version.Cluster2 {

@@ -19,6 +19,12 @@ const (
 	maxListedNodeCount = 10
 )
 
+func (s *Server) serveNodeVersion(ctx context.Context, request *protocol.Empty) (*protocol.NodeVersion, error) {
+	response, err := protocol.ServeNodeVersion(ctx, request)
+	response.ClusterVersion = uint32(s.state.ClusterVersion())
+	return response, err
+}
+
 func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protocol.FinalizeResponse, error) {
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err

@@ -137,7 +137,7 @@ func (s *Server) registerProcedures() {
 	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.CheckBootstrap.Handle(server, s.serveCheckBootstrap)
-	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
+	protocol.GetNodeVersion.Handle(server, s.serveNodeVersion)
 	protocol.CheckInbound.Handle(server, s.serveCheckInbound)
 	protocol.Finalize.Handle(server, s.serveFinalize)
 	protocol.ListUncommittedFiles.Handle(server, s.serveListUncommittedFiles)

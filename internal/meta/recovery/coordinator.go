@@ -56,8 +56,8 @@ func describeSources(ctx context.Context, peers *rpc.Pool, addresses []string) (
 	}
 	return sources, callSources(ctx, sources, func(ctx context.Context, target *source) (err error) {
 		target.RecoverySource, err = protocol.DescribeSource.Call(ctx, target.client, new(protocol.Empty))
-		if err == nil && version.DecodeCluster(target.MaxClusterVersion) < version.Cluster4 {
-			return fmt.Errorf("its release does not support cluster version %d, which every rebuild yields; upgrade it", version.Cluster4)
+		if err == nil && version.DecodeCluster(target.MaxClusterVersion) < version.MaxCluster {
+			return fmt.Errorf("its release does not support cluster version %d, which every rebuild yields; upgrade it", version.MaxCluster)
 		}
 		return err
 	})

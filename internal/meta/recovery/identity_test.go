@@ -55,5 +55,5 @@ func TestPositionSuppliesTheHighestVolumeAndTheClusterVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 899_999, p.highestVolume)
 	require.True(t, p.hasSyncedDeletes)
-	require.Equal(t, version.Cluster4, p.cluster.Version)
+	require.Equal(t, version.MaxCluster, p.cluster.Version)
 }

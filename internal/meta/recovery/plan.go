@@ -160,7 +160,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	p = &planner{
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
-		cluster: metadata.RecoveredCluster{Version: version.Cluster4, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+		cluster: metadata.RecoveredCluster{Version: version.MaxCluster, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
 		imports: importStates{}, groups: map[string]*metadata.Group{},
 	}
 	if incarnation != 0 {

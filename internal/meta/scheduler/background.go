@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -118,7 +119,8 @@ func (v *volumePlanner) planBackgroundMove() {
 
 // mayBePlacedByOperator reports whether an optional move could undo an "admin move". Before the finalize, those leave no record.
 func (v *volumePlanner) mayBePlacedByOperator() bool {
-	return v.state.CheckFinalized() != nil || slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.IsPinned })
+	return v.state.ClusterVersion() < version.Cluster5 ||
+		slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.IsPinned })
 }
 
 // isSettled reports whether the volume has three intact replicas, and no other work.

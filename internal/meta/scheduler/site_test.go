@@ -36,7 +36,7 @@ type site struct {
 
 func newSite(t *testing.T, serverCount, rackCount, disksPerServer int, diskBytes uint64) *site {
 	s := &site{fixture: newFixture(t, 0), rackCount: rackCount, disksPerServer: disksPerServer, diskBytes: diskBytes, remainingBytes: map[uint32]float64{}}
-	for _, next := range []version.Cluster{version.Cluster3, version.Cluster4} {
+	for _, next := range []version.Cluster{version.Cluster3, version.Cluster4, version.Cluster5} {
 		require.Nil(t, s.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(next), CheckedIndex: s.Index()}))
 	}
 	for index := range serverCount {
