@@ -104,8 +104,12 @@ type ListFilesResponse struct {
 	OmitsHeldFiles bool `protobuf:"varint,17,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
 	// Of ListFiles, unless omits_held_files: the rebuilt volumes with a listed file that has no holder, and may be a failed upload.
 	UndecidedVolumes []uint32 `protobuf:"varint,18,rep,packed,name=undecided_volumes,json=undecidedVolumes,proto3" json:"undecided_volumes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of ListFiles: after a restart of a majority, the log or a volume of the page still awaits its confirmation.
+	AwaitsConfirmation bool `protobuf:"varint,70,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	// Of ListFiles: the restore of a backup has not finished.
+	IsRestoring   bool `protobuf:"varint,71,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFilesResponse) Reset() {
@@ -192,6 +196,20 @@ func (x *ListFilesResponse) GetUndecidedVolumes() []uint32 {
 		return x.UndecidedVolumes
 	}
 	return nil
+}
+
+func (x *ListFilesResponse) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
+func (x *ListFilesResponse) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -311,7 +329,7 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
 	"collection\x182 \x01(\tH\x00R\n" +
 	"collection\x88\x01\x01B\r\n" +
-	"\v_collection\"\xe2\x02\n" +
+	"\v_collection\"\xb6\x03\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
@@ -321,7 +339,9 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12(\n" +
 	"\x10omits_held_files\x18\x11 \x01(\bR\x0eomitsHeldFiles\x12+\n" +
-	"\x11undecided_volumes\x18\x12 \x03(\rR\x10undecidedVolumes\"M\n" +
+	"\x11undecided_volumes\x18\x12 \x03(\rR\x10undecidedVolumes\x12/\n" +
+	"\x13awaits_confirmation\x18F \x01(\bR\x12awaitsConfirmation\x12!\n" +
+	"\fis_restoring\x18G \x01(\bR\visRestoring\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +

@@ -23,13 +23,16 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		listKeys = c.state.ListKeysWithoutHolder
 	}
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
-	response.MayLackVolumes = c.state.HasUnseenVolumes() || c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
+	response.AwaitsConfirmation = c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
+	response.MayLackVolumes = c.state.HasUnseenVolumes() || response.AwaitsConfirmation
+	response.IsRestoring = c.state.IsRestoring()
 	for _, volume := range volumes {
 		if !collection.IsListed(volume.Class.Collection, request) {
 			continue
 		}
 		if status, found := c.state.GetVolumeStatus(volume.ID); found && (volume.MayLackFiles || !c.state.IsVolumeConfirmed(status)) {
 			response.UncertainVolumes = append(response.UncertainVolumes, volume.ID)
+			response.AwaitsConfirmation = response.AwaitsConfirmation || !c.state.IsVolumeConfirmed(status)
 		}
 		if volume.Import != nil {
 			continue // Only its map has the ids of its files.
