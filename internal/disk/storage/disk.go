@@ -90,6 +90,7 @@ type Disk struct {
 	// retainedJournals are the names that load has found or made; see retainedjournal.go.
 	retainedJournals []string
 	salvagedCount    atomic.Int64
+	unusedRings      unusedRings
 	// tasks has the timers and the background goroutines of the replicas and the journal.
 	tasks async.Tracker
 
@@ -150,7 +151,7 @@ func OpenDisk(options Options) (*Disk, error) {
 		replica.retryCheckpoint()
 	}
 	if options.ExternalJournal != nil && len(d.retainedJournals) == 0 {
-		d.removeExternalRings(options.ExternalJournal.Directory, "")
+		d.removeUnusedRings(d.listExternalRings()...)
 	}
 	for _, name := range d.retainedJournals {
 		d.salvageJournal(name, minSalvageDelay)

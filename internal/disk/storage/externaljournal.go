@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +23,7 @@ import (
 //   - The link is durable before the first frame, and is removed only after the logs are synced. So a
 //     disk without a link needs no other device, and a disk with one does not open without its ring.
 //   - A ring's name is never reused, so it has no frames from before a recovery truncated a log.
+//   - A copy of the disk has the same id and link. So rings that this process has not created stay until PermitRingRemoval.
 //   - A fault or a stall of the other device fails no batch: that syncs its log instead.
 const (
 	externalRingSuffix = ".journal"
@@ -67,7 +71,7 @@ func createExternalRingFile(d *Disk) (ringFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.remove())
 	}
-	d.removeExternalRings(directory, f.path)
+	d.removeUnusedRings(slices.DeleteFunc(d.listExternalRings(), func(path string) bool { return path == f.path })...)
 	return f, nil
 }
 
@@ -80,6 +84,9 @@ func (f *externalRingFile) writeFrame(offset int64, frame []byte, release func()
 		_, err := f.file.WriteAt(frame, offset)
 		if err == nil {
 			err = f.file.Sync()
+		}
+		if err == nil {
+			err = f.checkLinked()
 		}
 		done <- err
 	})
@@ -97,6 +104,15 @@ func (f *externalRingFile) writeFrame(offset int64, frame []byte, release func()
 	return errExternalJournal
 }
 
+// checkLinked fails if the ring was removed, so that no recovery would find its frames.
+func (f *externalRingFile) checkLinked() error {
+	isLinked, err := f.file.IsLinked()
+	if err == nil && !isLinked {
+		return errors.New("another process has removed the file")
+	}
+	return err
+}
+
 func (f *externalRingFile) close() { closeFile(f.file) }
 
 func (f *externalRingFile) remove() error {
@@ -105,17 +121,11 @@ func (f *externalRingFile) remove() error {
 	if err := d.newCachedFile(journalFileName).remove(); err != nil {
 		return err
 	}
-	return d.removeUnlinkedRing(f.path)
-}
-
-// removeUnlinkedRing follows the removal of the link to path, and makes that durable first.
-func (d *Disk) removeUnlinkedRing(path string) error {
+	// The removal of the link must be durable first.
 	if err := d.syncDirectory(d.createdCount.Add(1)); err != nil {
 		return err
 	}
-	if err := d.options.externalFS.Remove(path); err != nil {
-		d.options.Logger.Warn("cannot remove an external journal that is no longer needed", "error", err)
-	}
+	d.removeRingFiles(f.path)
 	return nil
 }
 
@@ -141,15 +151,52 @@ func (d *Disk) followJournalLink(path string, content []byte) ([]byte, error) {
 	return ring, nil
 }
 
-// removeExternalRings removes the disk's rings, except that at linkedPath, the content of its durable link. A failure only keeps their space in use.
-func (d *Disk) removeExternalRings(directory, linkedPath string) {
+// listExternalRings returns the paths of the rings with the disk's id. A failure only keeps their space in use.
+func (d *Disk) listExternalRings() (paths []string) {
+	directory := d.options.ExternalJournal.Directory
 	names, err := d.options.externalFS.ReadDir(directory)
-	for _, name := range names {
-		if path := filepath.Join(directory, name); path != linkedPath && strings.HasPrefix(name, d.getExternalRingPrefix()) && strings.HasSuffix(name, externalRingSuffix) {
-			err = errors.Join(err, d.options.externalFS.Remove(path))
-		}
-	}
 	if err != nil {
 		d.options.Logger.Warn("cannot use the journal directory", "error", err)
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, d.getExternalRingPrefix()) && strings.HasSuffix(name, externalRingSuffix) {
+			paths = append(paths, filepath.Join(directory, name))
+		}
+	}
+	return paths
+}
+
+// unusedRings are those of earlier processes, to which this copy of the disk has no link.
+type unusedRings struct {
+	mutex              sync.Mutex
+	paths              []string
+	isRemovalPermitted bool
+}
+
+// PermitRingRemoval states that the cluster has accepted this copy of the disk, so that no other copy needs its external journals.
+func (d *Disk) PermitRingRemoval() {
+	d.unusedRings.mutex.Lock()
+	d.unusedRings.isRemovalPermitted = true
+	d.unusedRings.mutex.Unlock()
+	d.removeUnusedRings()
+}
+
+// removeUnusedRings removes paths now, or at PermitRingRemoval. The absence of their links must be durable.
+func (d *Disk) removeUnusedRings(paths ...string) {
+	unused := &d.unusedRings
+	unused.mutex.Lock()
+	unused.paths, paths = append(unused.paths, paths...), nil
+	if unused.isRemovalPermitted {
+		unused.paths, paths = nil, unused.paths
+	}
+	unused.mutex.Unlock()
+	d.removeRingFiles(paths...)
+}
+
+func (d *Disk) removeRingFiles(paths ...string) {
+	for _, path := range paths {
+		if err := d.options.externalFS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			d.options.Logger.Warn("cannot remove an external journal that is no longer needed", "error", err)
+		}
 	}
 }

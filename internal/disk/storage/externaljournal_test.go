@@ -87,6 +87,7 @@ func TestExternalJournalKeepsFilesThroughACrashAtEverySync(t *testing.T) {
 			for key := range uint32(crash.fileCount) {
 				require.NoError(t, checkFile(recovered, key, files[key]))
 			}
+			recovered.Disk().PermitRingRemoval()
 			require.Empty(t, listExternalRings(crash.system))
 		}
 	})
@@ -151,6 +152,7 @@ func TestDiskStopsDependingOnAFailedExternalJournal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
 		r := openReplicaWith(t, makeExternalOptions(t, memory))
+		r.Disk().PermitRingRemoval()
 		storePhotos(t, r, files, 3)
 		memory.SetHook(func(_ vfs.Operation, name string) error {
 			return map[bool]error{true: syscall.EIO}[strings.HasPrefix(name, testFlashDirectory)]
@@ -166,6 +168,43 @@ func TestDiskStopsDependingOnAFailedExternalJournal(t *testing.T) {
 		storePhotos(t, r, files, 3)
 		require.True(t, hasJournal(memory))
 		require.Len(t, listExternalRings(memory), 1)
+	})
+}
+
+func TestCopyOfADiskKeepsTheExternalJournalOfTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		r := openReplicaWith(t, makeExternalOptions(t, memory))
+		storePhotos(t, r, files, 3)
+		rings, options := listExternalRings(memory), makeExternalOptions(t, memory)
+		options.Directory = "/copy"
+		require.NoError(t, memory.MkdirAll(options.Directory))
+		names, err := memory.ReadDir(testDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			content, err := vfs.ReadFile(memory, testDirectory+"/"+name)
+			require.NoError(t, err)
+			require.NoError(t, vfs.WriteFileAtomic(memory, options.Directory+"/"+name, content))
+		}
+		copied, err := OpenDisk(options)
+		require.NoError(t, err)
+		require.NoError(t, copied.Close())
+		require.Len(t, rings, 1)
+		require.Equal(t, rings, listExternalRings(memory))
+		requireFiles(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), files)
+	})
+}
+
+func TestRemovedExternalJournalCommitsNoUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		r := openReplicaWith(t, makeExternalOptions(t, memory))
+		storePhotos(t, r, files, 3)
+		require.NoError(t, memory.Remove(testFlashDirectory+"/"+listExternalRings(memory)[0]))
+		require.NoError(t, memory.SyncDir(testFlashDirectory))
+		storePhotos(t, r, files, 1)
+		time.Sleep(3 * journalPeriod / 2)
+		requireFiles(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), files)
 	})
 }
 

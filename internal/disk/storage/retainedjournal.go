@@ -89,7 +89,11 @@ func (d *Disk) appendRetainedFiles(path string) error {
 	if err := d.options.FS.Remove(path); err != nil || !isJournalLink(stored) || d.options.ExternalJournal == nil {
 		return err
 	}
-	return d.removeUnlinkedRing(string(stored))
+	if err := d.syncDirectory(d.createdCount.Add(1)); err != nil {
+		return err
+	}
+	d.removeUnusedRings(string(stored))
+	return nil
 }
 
 // salvageEntries appends the files of entries whose keys have no entry. If that fails, it keeps them for OpenJournaledFile.
