@@ -34,6 +34,8 @@ type Options struct {
 	Version byte
 	// Replication is SeaweedFS's three digits as a number: 2 means three copies.
 	Replication byte
+	// TTLMinutes is that of the superblock.
+	TTLMinutes byte
 	// HasWideOffsets selects the index format of builds for large disks.
 	HasWideOffsets bool
 	// HasMaskedChecksums selects the checksums of releases before 3.09.
@@ -91,7 +93,8 @@ func Create(t testing.TB, directory string, id uint32, options Options) *Volume 
 }
 
 func (v *Volume) createFiles(dataExtension, indexExtension string) {
-	superblock := []byte{v.options.Version, v.options.Replication, 0, 0, byte(v.revision >> 8), byte(v.revision), 0, 0}
+	ttlUnit := min(v.options.TTLMinutes, 1)
+	superblock := []byte{v.options.Version, v.options.Replication, v.options.TTLMinutes, ttlUnit, byte(v.revision >> 8), byte(v.revision), 0, 0}
 	require.NoError(v.t, errors.Join(os.WriteFile(v.BasePath+dataExtension, superblock, 0o644), os.WriteFile(v.BasePath+indexExtension, nil, 0o644)))
 	v.size, v.live = int64(len(superblock)), map[uint64]record{}
 }

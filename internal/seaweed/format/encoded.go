@@ -77,7 +77,10 @@ func openEncodedVolume(location Location) (_ *Replica, err error) {
 	}()
 	var info volumeInfo
 	for _, path := range location.listEncodedFiles(".vif") {
-		info.Code = cmp.Or(info.Code, readVolumeInfo(strings.TrimSuffix(path, ".vif")).Code)
+		other := readVolumeInfo(strings.TrimSuffix(path, ".vif"))
+		if info.Code = cmp.Or(info.Code, other.Code); other.hasContiguousShards() {
+			info.Code = other.Code // A server of an earlier release omits BlockSize when it rewrites the file.
+		}
 	}
 	if r.shards, err = r.openShards(info); err != nil {
 		return nil, err

@@ -75,6 +75,31 @@ func TestEncodedFilesEqualTheAnswersOfSeaweedFS(t *testing.T) {
 	}
 }
 
+func TestShardsWithABlockSizeAreContiguous(t *testing.T) {
+	f := newEncodedFixture(t)
+	shards := f.open().shards
+	require.Greater(t, shards.shardSize, int64(smallBlockSize), "the layouts must differ")
+	data := make([]byte, shards.getSize())
+	require.NoError(t, readExactly(shards, data, 0))
+	rows, err := shards.decoder.Split(data)
+	require.NoError(t, err)
+	require.NoError(t, shards.decoder.Encode(rows))
+	for index, row := range rows {
+		require.NoError(t, os.WriteFile(f.findFiles(fmt.Sprintf(".ec%02d", index))[0], row, 0o644))
+	}
+	f.removeFiles(".ec01")
+	writeBlockSize := func(blockSize int64) {
+		info := fmt.Appendf(nil, `{"ecShardConfig": {"dataShards": 10, "parityShards": 4, "blockSize": "%d"}}`, blockSize)
+		require.NoError(t, os.WriteFile(f.root+"/b/cold_1.vif", info, 0o644))
+	}
+	writeBlockSize(shards.shardSize)
+	f.requireAnswers(f.open())
+
+	writeBlockSize(2 * shards.shardSize)
+	_, err = openVolume(t, 1, f.listDirectories()...)
+	require.ErrorContains(t, err, "expected the blockSize")
+}
+
 func TestEncodedVolumeHasTheCountsOfItsSource(t *testing.T) {
 	f := newEncodedFixture(t)
 	encoded := f.open()

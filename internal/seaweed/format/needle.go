@@ -145,6 +145,9 @@ func (r *Replica) parseNeedle(source io.ReaderAt, e Entry) (*Needle, error) {
 	if r.version > 2 {
 		n.AppendedAt = int64(binary.BigEndian.Uint64(rest[fieldsSize+checksumSize:]))
 	}
+	if e.size == 0 && n.AppendedAt != 0 {
+		n.TTL = r.TTL // An empty file has no fields, and expires with its volume.
+	}
 	if e.size <= 0 {
 		return n, nil // A delete may have the checksum of its file.
 	}

@@ -34,7 +34,7 @@ type Replica struct {
 	CopyCount int
 	// TTL is 0 unless the volume was created for files that expire.
 	TTL time.Duration
-	// IsReadOnly is set if "volume.mark -readonly" was in effect before the snapshot.
+	// IsReadOnly is set if "volume.mark -readonly", which also refuses deletes, was in effect before the snapshot.
 	IsReadOnly bool
 	// UnreadableTailSize counts the bytes at the end of the .dat file that are neither indexed nor intact needles.
 	UnreadableTailSize int64
@@ -62,14 +62,20 @@ type Replica struct {
 type volumeInfo struct {
 	RemoteFiles []json.RawMessage `json:"files"`
 	IsReadOnly  bool              `json:"readOnly"`
+	// AcceptsDeletes is set with IsReadOnly by "volume.mark -readonlyCanDelete".
+	AcceptsDeletes bool `json:"readOnlyCanDelete"`
 	// Replication, unless empty, overrides that of the superblock. "volume.configure.replication" sets it.
 	Replication string `json:"replication"`
 	// Code is zero unless the volume was erasure-coded by a release that records it.
 	Code struct {
 		DataCount   int `json:"dataShards"`
 		ParityCount int `json:"parityShards"`
+		// BlockSize, unless absent or 0, is the size of each shard, which is then one contiguous range of the .dat file.
+		BlockSize json.Number `json:"blockSize"`
 	} `json:"ecShardConfig"`
 }
+
+func (info volumeInfo) hasContiguousShards() bool { return cmp.Or(info.Code.BlockSize, "0") != "0" }
 
 // readVolumeInfo returns the zero value if the file is missing or malformed, as it may be on a working server.
 func readVolumeInfo(basePath string) (info volumeInfo) {
@@ -125,7 +131,7 @@ func openReplica(location Location) (_ *Replica, err error) {
 	}
 
 	r := &Replica{
-		Location: location, ModifiedAt: dataStatus.ModTime(), IsReadOnly: info.IsReadOnly,
+		Location: location, ModifiedAt: dataStatus.ModTime(), IsReadOnly: info.IsReadOnly && !info.AcceptsDeletes,
 		files: []*os.File{dataFile}, file: dataFile, status: dataStatus, data: io.NewSectionReader(dataFile, 0, dataStatus.Size()),
 	}
 	return r, r.load(io.NewSectionReader(indexFile, 0, indexStatus.Size()), info, isCommitting)

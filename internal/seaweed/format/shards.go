@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -17,6 +18,8 @@ import (
 // than such a row remains. Rows of small blocks follow, the last of which is padded with zeros.
 //
 //	shard i: block i of each large row | block i of each small row
+//
+// Current releases write a single row instead, and record its block size in the .vif file.
 const (
 	largeBlockSize = 1 << 30
 	smallBlockSize = 1 << 20
@@ -36,6 +39,8 @@ type shardSet struct {
 	dataCount int
 	shardSize int64
 	decoder   reedsolomon.Encoder
+	// isContiguous is set if each shard is one block.
+	isContiguous bool
 	// excludedIndex is that of a shard that is not read, or noShard.
 	excludedIndex int
 }
@@ -65,6 +70,9 @@ func (s *shardSet) getSize() int64 { return s.shardSize * int64(s.dataCount) }
 
 // locateByte returns where the byte at offset is, and how many bytes of its block start there.
 func (s *shardSet) locateByte(offset int64) (shardIndex int, shardOffset, length int64) {
+	if s.isContiguous {
+		return int(offset / s.shardSize), offset % s.shardSize, s.shardSize - offset%s.shardSize
+	}
 	blockSize, largeRowsSize := int64(largeBlockSize), (s.shardSize-1)/largeBlockSize*largeBlockSize
 	if largeDataSize := largeRowsSize * int64(s.dataCount); offset >= largeDataSize {
 		blockSize, shardOffset, offset = smallBlockSize, largeRowsSize, offset-largeDataSize
@@ -171,7 +179,14 @@ func (r *Replica) openShards(info volumeInfo) (*shardSet, error) {
 	if shardSize == 0 {
 		return newShardSet(make([][]io.ReaderAt, dataCount+parityCount), dataCount, 0)
 	}
-	return newShardSet(shardsBySize[shardSize], dataCount, shardSize)
+	shards, err := newShardSet(shardsBySize[shardSize], dataCount, shardSize)
+	if err != nil {
+		return nil, err
+	}
+	if shards.isContiguous = info.hasContiguousShards(); shards.isContiguous && info.Code.BlockSize.String() != strconv.FormatInt(shardSize, 10) {
+		return nil, fmt.Errorf("the shards have %d bytes, expected the blockSize %.20s of the .vif file", shardSize, info.Code.BlockSize)
+	}
+	return shards, nil
 }
 
 func closeFiles(files []*os.File) (err error) {

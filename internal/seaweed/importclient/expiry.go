@@ -2,7 +2,6 @@ package importclient
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -24,29 +23,43 @@ func (w *partWriter) addGrant(response *protocol.ChangeImportResponse, expiresAt
 	return nil
 }
 
-func (w *partWriter) hasExpiry(file uint64) bool {
+func (w *partWriter) hasExpiry(file uint64) bool { return w.findExpiry(file) != 0 }
+
+func (w *partWriter) findExpiry(file uint64) (expiresAtUnix int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	part, key := protocol.UnpackFile(file)
-	_, found := w.expiryMarks[part].FindExpiry(key)
-	return found
+	expiresAtUnix, _ = w.expiryMarks[part].FindExpiry(key)
+	return expiresAtUnix
+}
+
+// FindExpiry returns when the file of key expires, or 0 if it has no file or no expiry.
+func (s *Session) FindExpiry(key uint64) (expiresAtUnix int64) {
+	s.mutex.Lock()
+	entry, _ := s.findLocked(key)
+	s.mutex.Unlock()
+	return s.writer.findExpiry(entry.File)
 }
 
 // loadExpiries treats a file that has expired before the cutover as removed at the source, where an overwrite
 // may yet renew it. Until the cutover, every delete through this cluster is recorded, so it cannot be mistaken for an expiry.
+// A dropped part has no marks, so each of its files without a recorded delete counts as expired.
 func (s *Session) loadExpiries(parts []*protocol.ImportPart) {
 	for _, part := range parts {
 		if len(part.ExpiryMarks) > 0 {
 			s.writer.expiryMarks[part.Volume] = part.ExpiryMarks
 		}
 	}
-	if s.isSwitched || len(s.writer.expiryMarks) == 0 {
+	if s.isSwitched {
 		return
 	}
-	s.entries = slices.Clone(s.entries)
 	for index := range s.entries {
 		entry := &s.entries[index]
-		if s.tombstones.hasFile(entry.File) && s.writer.hasExpiry(entry.File) && !s.tombstones.recorded[recordedDelete{entry.Key, entry.Cookie}] {
+		if !s.tombstones.hasFile(entry.File) || s.tombstones.recorded[recordedDelete{entry.Key, entry.Cookie}] {
+			continue
+		}
+		part, _ := protocol.UnpackFile(entry.File)
+		if _, isListed := s.tombstones.parts[part]; !isListed || s.writer.hasExpiry(entry.File) {
 			entry.File, entry.ChunkList, s.isDirty = 0, 0, true
 		}
 	}

@@ -48,7 +48,7 @@ func (s *chunkSources) openCopy(ctx context.Context, c chunkCopy) (_ io.ReadClos
 	}
 	var saved *client.File
 	if s.isSwitched[c.id.Volume] {
-		saved, err = s.store.Get(ctx, c.id.String())
+		saved, err = s.store.GetRangeAsOwner(ctx, c.id.String(), 0, -1)
 	} else if saved, err = s.cluster.OpenCopy(ctx, c.id); errors.Is(err, importclient.ErrNotCopied) {
 		err = fmt.Errorf("%w: import that volume, and then this one again", err)
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
@@ -88,9 +87,12 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 	return nil
 }
 
-// overwritesHeld reports whether f is a later write than the held version. A vacuum resets the counts, so other content then suffices.
+// overwritesHeld reports whether f is a later write than the held version. A vacuum resets the counts, so other content or a later time then suffices.
 func (f *file) overwritesHeld() bool {
-	return f.version.hasHigherCounts(f.held.stamp) || f.version.Revision != f.held.Revision && hasOtherContent(f.Needle, f.held.Checksum)
+	if f.version.Revision == f.held.Revision {
+		return f.version.hasHigherCounts(f.held.stamp)
+	}
+	return f.isAppendedAfterHeld() || hasOtherContent(f.Needle, f.held.Checksum)
 }
 
 func (f *file) getObservation() observation { return observation{f.version, f.Cookie, true} }
@@ -123,10 +125,11 @@ func (f *file) getNameChecksum() uint32 { return crc32.Checksum([]byte(f.Name), 
 
 // importFile reconciles a live file with the map.
 func (p *pass) importFile(ctx context.Context, f *file) error {
-	// The type or the time may be all that an overwrite changes.
+	// The type, the time or the expiry may be all that an overwrite changes.
 	held, isOverwrite := f.held, f.version.hasHigherCounts(f.held.stamp)
+	changesExpiry := held.IsLive && p.changesExpiry(f)
 	f.version.Checksum, f.version.NameChecksum, f.version.IsManifest = held.Checksum, f.getNameChecksum(), f.IsManifest()
-	if held.IsLive && !isOverwrite && f.StatesChecksum(held.Checksum) && f.getVote() == held.getVote() {
+	if held.IsLive && !isOverwrite && !changesExpiry && f.StatesChecksum(held.Checksum) && f.getVote() == held.getVote() {
 		p.confirmHeldVersion(f)
 		return nil
 	}
@@ -136,6 +139,8 @@ func (p *pass) importFile(ctx context.Context, f *file) error {
 		return err
 	case isEqual && isOverwrite:
 		return p.saveFile(ctx, f, size)
+	case isEqual && changesExpiry:
+		return p.replaceExpiry(ctx, f, size)
 	case isEqual:
 		p.confirmHeldVersion(f)
 		return nil
@@ -182,10 +187,7 @@ func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, att
 		attributes.Timestamp = f.getUploadTime()
 	}
 	p.prepareChange()
-	stored := importclient.Attributes{Attributes: attributes}
-	if f.TTL > 0 && !p.options.DropsTTL {
-		stored.ExpiresAtUnix = collection.ComputeImportExpiry(f.getUploadTime(), f.TTL)
-	}
+	stored := importclient.Attributes{Attributes: attributes, ExpiresAtUnix: p.computeExpiry(f)}
 	var mismatch error
 	info, err := p.session.Save(ctx, f.Key, f.Cookie, f.version.encode(), content, stored, func(info client.FileInfo) error {
 		if expected := formatChecksum(getChecksum()); info.Size != content.Size() || info.ETag != expected {

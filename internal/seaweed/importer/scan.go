@@ -55,8 +55,11 @@ func (p *pass) listChanges(r replica) (changes []format.Entry, size int64) {
 }
 
 func (p *pass) isChange(r replica, entry format.Entry) bool {
+	if entry.IsSuperseded {
+		return false
+	}
 	held := p.findHeldVersion(entry.Key)
-	return !entry.IsSuperseded && (!held.isListed() || newStamp(r.Replica, entry).hasHigherCounts(held.stamp))
+	return !held.isListed() || newStamp(r.Replica, entry).hasHigherCounts(held.stamp) || held.IsLive && p.dropsHeldExpiry(entry.Key)
 }
 
 // copyReplica reads the changes of a replica in the order of their offsets, and imports many at once.

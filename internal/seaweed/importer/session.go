@@ -22,6 +22,7 @@ type session interface {
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
 	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
+	FindExpiry(key uint64) (expiresAtUnix int64)
 	Entries() iter.Seq[importclient.Entry]
 	SetExpectedBytes(byteCount uint64)
 	Save(ctx context.Context, key uint64, cookie uint32, stamp importclient.Stamp, content *io.SectionReader,
@@ -66,6 +67,7 @@ func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }
 
 func (*drySession) MayHaveExpired(uint64, uint32, bool) bool { return false }
+func (*drySession) FindExpiry(uint64) int64                  { return 0 }
 
 func (s *drySession) Commit(_ context.Context, options importclient.CommitOptions) error {
 	s.progress = options.Progress
