@@ -54,16 +54,41 @@ func (r *request) openBody(maxSize int64, declared checksum.Declared) (reader *p
 		if source, err = r.decodeChunks(source, payloadHash, &expected); err != nil {
 			return nil, err
 		}
+	case r.Header["X-Amz-Trailer"] != nil && isPayloadDigest(payloadHash):
+		return nil, s3error.InvalidRequest.Errorf("x-amz-content-sha256 is %q, expected STREAMING-* in a request with x-amz-trailer", payloadHash)
 	case r.Header["X-Amz-Trailer"] != nil:
 		if source, err = r.decodeChunks(source, unsignedChunks, &expected); err != nil {
 			return nil, err
 		}
-	case payloadHash != "" && payloadHash != signature.UnsignedPayload:
-		if expected.SHA256, err = hex.DecodeString(payloadHash); err != nil || len(expected.SHA256) != sha256.Size {
-			return nil, s3error.InvalidArgument.Errorf("x-amz-content-sha256 is %q, expected 64 hex digits, %s or STREAMING-*", payloadHash, signature.UnsignedPayload)
+	default:
+		if expected.SHA256, err = parsePayloadDigest(payloadHash); err != nil {
+			return nil, err
 		}
 	}
 	return payload.NewReader(source, expected)
+}
+
+// isPayloadDigest takes a value of x-amz-content-sha256.
+func isPayloadDigest(value string) bool {
+	return value != "" && value != signature.UnsignedPayload && !strings.HasPrefix(value, "STREAMING-")
+}
+
+// parsePayloadDigest returns nil unless isPayloadDigest.
+func parsePayloadDigest(value string) ([]byte, error) {
+	if !isPayloadDigest(value) {
+		return nil, nil
+	}
+	digest, err := hex.DecodeString(value)
+	if err != nil || len(digest) != sha256.Size {
+		return nil, s3error.InvalidArgument.Errorf("x-amz-content-sha256 is %q, expected 64 hex digits, %s or STREAMING-*", value, signature.UnsignedPayload)
+	}
+	return digest, nil
+}
+
+// hasChecksumValue reports whether a header is x-amz-checksum-ALGORITHM, and not empty.
+func hasChecksumValue(name, value string) bool {
+	isOption := name == checksumAlgorithmHeader || name == checksumModeHeader || name == checksumTypeHeader
+	return strings.HasPrefix(name, checksumHeaderPrefix) && !isOption && value != ""
 }
 
 // The values of x-amz-content-sha256 for an aws-chunked body.
@@ -120,13 +145,12 @@ func parseContentMD5(header http.Header) ([]byte, error) {
 func parseChecksum(header http.Header) (declared checksum.Declared, err error) {
 	algorithmName := cmp.Or(header.Get(sdkAlgorithmHeader), header.Get(checksumAlgorithmHeader))
 	for name, values := range header {
-		suffix, isChecksum := strings.CutPrefix(name, checksumHeaderPrefix)
-		if !isChecksum || values[0] == "" || name == checksumAlgorithmHeader || name == checksumModeHeader || name == checksumTypeHeader {
+		if !hasChecksumValue(name, values[0]) {
 			continue
 		} else if declared.Value != "" {
 			return declared, s3error.InvalidRequest.Errorf("the request has several x-amz-checksum-* headers, expected one")
 		}
-		algorithmName, declared.Value = suffix, values[0]
+		algorithmName, declared.Value = strings.TrimPrefix(name, checksumHeaderPrefix), values[0]
 	}
 	declared.Algorithm, err = checksum.ParseAlgorithm(algorithmName)
 	return declared, err
@@ -144,7 +168,7 @@ func (r *request) openContent() (*payload.Reader, error) {
 		return nil, err
 	}
 	// The SDK for JavaScript presigns a URL with the checksum of a body that it does not have yet.
-	if r.query.Has("x-amz-sdk-checksum-algorithm") && r.query.Get("x-amz-checksum-crc32") == emptyCRC32 {
+	if r.query.Has("x-amz-sdk-checksum-algorithm") && r.query.Has("x-amz-checksum-crc32") && declared.Value == emptyCRC32 {
 		declared.Value = ""
 	}
 	return r.openBody(payload.MaxSize, declared)
@@ -170,6 +194,9 @@ func readDocument[T any](r *request, decode func(io.Reader) (T, error)) (result 
 	if errors.Is(err, s3error.EntityTooLarge) {
 		return result, s3error.MaxMessageLengthExceeded.Errorf("the XML document has over %d bytes", s3xml.MaxDocumentSize)
 	} else if !errors.Is(err, io.EOF) {
+		return result, err
+	}
+	if err := r.reserveMemory(s3xml.EstimateMemory(io.NewSectionReader(text, 0, int64(text.Size())))); err != nil {
 		return result, err
 	}
 	return decode(io.NewSectionReader(text, 0, int64(text.Size())))

@@ -19,7 +19,7 @@ var errNotModified = errors.New("the object is not modified")
 func parseWriteCondition(header http.Header) (*schema.Condition, error) {
 	ifMatch, ifNoneMatch := strings.Join(header["If-Match"], ","), strings.Join(header["If-None-Match"], ",")
 	switch {
-	case strings.Contains(ifMatch, ",") || strings.Contains(ifNoneMatch, ",") || header["If-Unmodified-Since"] != nil:
+	case strings.Contains(ifMatch, ",") || strings.Contains(ifNoneMatch, ","):
 		return nil, s3error.NotImplemented.Errorf("a write supports only If-Match and If-None-Match, each with one ETag or *")
 	case header["If-None-Match"] != nil && strings.TrimPrefix(ifNoneMatch, "W/") == "":
 		return nil, s3error.InvalidArgument.Errorf("If-None-Match is %q, expected an ETag or *", ifNoneMatch)
@@ -38,7 +38,7 @@ func (r *request) parseDeleteCondition() (*schema.Condition, error) {
 	}
 	condition = cmp.Or(condition, &schema.Condition{})
 	if values := r.Header["X-Amz-If-Match-Last-Modified-Time"]; values != nil {
-		modifyTime, err := http.ParseTime(values[0])
+		modifyTime, err := s3xml.ParseDate(values[0])
 		if err != nil {
 			return nil, s3error.InvalidArgument.Errorf("x-amz-if-match-last-modified-time is %q, expected an HTTP date", values[0])
 		}
@@ -48,9 +48,15 @@ func (r *request) parseDeleteCondition() (*schema.Condition, error) {
 	return condition, err
 }
 
-// checkReadConditions returns nil, objects.ErrPreconditionFailed or errNotModified (RFC 9110, section 13.2.2).
-// prefix precedes the names of the headers.
+// checkReadConditions returns objects.ErrPreconditionFailed or errNotModified for a false condition (RFC 9110,
+// section 13.2.2). prefix precedes the names of the headers.
 func checkReadConditions(header http.Header, prefix string, object objects.Object) error {
+	// A malformed If-Modified-Since only costs a download, and scripts send "0" to bypass caches.
+	for _, name := range []string{prefix + "If-Unmodified-Since", prefix + "If-Modified-Since"} {
+		if _, isValid := compareModifyTime(object, header[name]); !isValid && header[name] != nil && name != "If-Modified-Since" {
+			return s3error.InvalidArgument.Errorf("%s is %.100q, expected an HTTP date", strings.ToLower(name), header.Get(name))
+		}
+	}
 	if etags := header[prefix+"If-Match"]; etags != nil {
 		if !containsETag(etags, object, "") {
 			return objects.ErrPreconditionFailed
@@ -83,7 +89,7 @@ func compareModifyTime(object objects.Object, values []string) (order int, isVal
 	if values == nil {
 		return 0, false
 	}
-	date, err := http.ParseTime(values[0])
+	date, err := s3xml.ParseDate(values[0])
 	return cmp.Compare(object.ModifyTimeMs/1000, date.Unix()), err == nil
 }
 

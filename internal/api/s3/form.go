@@ -105,16 +105,18 @@ func (f *form) parseUpload(path objects.Path, policy *postpolicy.Policy) (object
 	for name, value := range f.fields {
 		header[signature.CanonicalizeName(name)] = []string{value}
 	}
+	_, checksErr := listRequestedChecks(header, checksETags|checksDigests)
 	write, writeErr := parseWrite(path, header)
-	var tagsErr, md5Err, checksumErr error
+	var tagsErr, md5Err, sha256Err, checksumErr error
 	if tagging := f.fields["tagging"]; tagging != "" {
 		write.Tags, tagsErr = s3xml.DecodeTagging(strings.NewReader(tagging), s3xml.MaxObjectTagCount)
 	}
 	expected := payload.Expectation{Size: -1, MinSize: policy.MinSize, MaxSize: min(policy.MaxSize, payload.MaxSize)}
 	expected.MD5, md5Err = parseContentMD5(header)
+	expected.SHA256, sha256Err = parsePayloadDigest(header.Get(signature.PayloadHeader))
 	expected.Checksum, checksumErr = parseChecksum(header)
 	body, err := payload.NewReader(clientBody{f.file}, expected)
-	return write, body, cmp.Or(checkHeaderSupport(header), writeErr, tagsErr, md5Err, checksumErr, err)
+	return write, body, cmp.Or(checkHeaderSupport(header), checksErr, writeErr, tagsErr, md5Err, sha256Err, checksumErr, err)
 }
 
 func (r *request) postObject() error {

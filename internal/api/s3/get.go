@@ -191,6 +191,12 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
+	if err := checkReadConditions(r.Header, "", object); errors.Is(err, errNotModified) {
+		r.setLastModified(object)
+		return r.writeStatus(http.StatusNotModified, nil)
+	} else if err != nil {
+		return err
+	}
 	document := s3xml.NewWriter("GetObjectAttributesResponse")
 	names := strings.Split(strings.ReplaceAll(strings.Join(r.Header["X-Amz-Object-Attributes"], ","), " ", ""), ",")
 	slices.Sort(names)

@@ -60,6 +60,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 		err = rpc.Errorf(rpc.Code(r.reportError(err)), "%w", err)
 	}
 	h.metrics[r.class].Observe(r.startTime, r.contentSize, err)
+	if r.phase == phaseAborted {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // WriteRefusal implements node.SecondaryAPI.
@@ -83,17 +86,14 @@ func (r *request) serveOperation() error {
 		return err
 	}
 	r.class = route.class
-	budget, byteCount := r.handler.config.UploadBuffers, requestMemory
-	if r.isRead() {
-		budget = r.handler.config.ReadBuffers
-	}
+	byteCount := requestMemory
 	if r.class == classList {
 		byteCount = listingMemory
 	}
-	if err := budget.Reserve(byteCount, bufferpool.ShareRequest); err != nil {
+	defer func() { r.getBudget().Unreserve(r.reservedBytes) }()
+	if err := r.reserveMemory(byteCount); err != nil {
 		return err
 	}
-	defer budget.Unreserve(byteCount)
 	if r.signature, err = signature.Parse(r.Request, r.query, r.virtualBucket, r.startTime); err != nil {
 		return err
 	}
@@ -102,7 +102,26 @@ func (r *request) serveOperation() error {
 		return err
 	}
 	r.session.RemoteAddress = r.RemoteAddr
+	if err := r.enforceChecks(route.honored); err != nil {
+		return err
+	}
 	return route.serve(r)
+}
+
+func (r *request) getBudget() *bufferpool.Budget {
+	if r.isRead() {
+		return r.handler.config.ReadBuffers
+	}
+	return r.handler.config.UploadBuffers
+}
+
+// reserveMemory counts byteCount bytes until the operation ends.
+func (r *request) reserveMemory(byteCount int) error {
+	err := r.getBudget().Reserve(byteCount, bufferpool.ShareRequest)
+	if err == nil {
+		r.reservedBytes += byteCount
+	}
+	return err
 }
 
 // openSession takes nil for an anonymous request.

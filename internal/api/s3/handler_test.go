@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -193,18 +192,6 @@ func TestMultipartUploadWithGapsAndALatePart(t *testing.T) {
 	g.expectSuccess("PUT", "/photos/video", "replaced")
 	g.expectSuccess("POST", upload, completion)
 	g.expectContent("/photos/video", "replaced")
-}
-
-func TestSlowCopyReportsItsErrorInTheBody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBackend(t)
-		g := b.newGateway()
-		g.expectSuccess("PUT", "/photos/cat", "cat")
-		b.afterSave = func() { time.Sleep(5 * keepAliveInterval / 2) }
-		response := g.expectCode("NoSuchKey", "PUT", "/photos/copy", "", "x-amz-copy-source", "photos/cat", "If-Match", "*")
-		require.Equal(t, http.StatusOK, response.Status)
-		require.Contains(t, string(response.Body), s3xml.Declaration+"  <Error>")
-	})
 }
 
 func TestMemoryLimitRefusesRequests(t *testing.T) {

@@ -126,7 +126,13 @@ func (b *backend) newGateway() *testGateway {
 
 func (b *backend) newGatewayWith(config objects.Config) *testGateway {
 	budget := bufferpool.NewBudget(64 << 20)
-	b.t.Cleanup(func() { require.Zero(b.t, budget.GetUsedBytes(), "memory that was not released") })
+	b.t.Cleanup(func() {
+		// Cached bucket configurations expire after a second.
+		for deadline := time.Now().Add(10 * time.Second); budget.GetUsedBytes() != 0 && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Zero(b.t, budget.GetUsedBytes(), "memory that was not released")
+	})
 	config.UploadBuffers = budget
 	g := &testGateway{t: b.t, handler: NewHandler(Config{
 		Config: config, ReadBuffers: budget, Domains: []string{"localhost", "s3.localhost"}, Logger: slog.New(slog.DiscardHandler),

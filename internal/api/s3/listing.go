@@ -37,6 +37,14 @@ func (r *request) parseListing(markerName, limitName string) (page *listingPage,
 	return page, err
 }
 
+// admitPage takes the results of a query. It reserves the memory for a page with long keys, before its document is built.
+func (r *request) admitPage(result *schema.QueryResult, err error) (*schema.QueryResult, error) {
+	if byteCount := s3xml.MemoryFactor * result.SizeVT(); err == nil && byteCount > 2*listingMemory {
+		err = r.reserveMemory(byteCount - listingMemory)
+	}
+	return result, err
+}
+
 // encodeKey applies the encoding-type.
 func (p *listingPage) encodeKey(key string) string {
 	if !p.isURLEncoded {
@@ -103,7 +111,7 @@ func (r *request) listObjects() error {
 	if err != nil {
 		return err
 	}
-	if page.result, err = r.session.ListObjects(r.ctx, page.Listing); err != nil {
+	if page.result, err = r.admitPage(r.session.ListObjects(r.ctx, page.Listing)); err != nil {
 		return err
 	}
 	page.startDocument("ListBucketResult", "Name", "MaxKeys", page.encodePrefixV1()).
@@ -123,7 +131,7 @@ func (r *request) listObjectsV2() error {
 		return s3error.InvalidArgument.Errorf("continuation-token is %q, expected the NextContinuationToken of a listing", token)
 	}
 	page.Marker = cmp.Or(string(tokenMarker), startAfter)
-	if page.result, err = r.session.ListObjects(r.ctx, page.Listing); err != nil {
+	if page.result, err = r.admitPage(r.session.ListObjects(r.ctx, page.Listing)); err != nil {
 		return err
 	}
 	page.startDocument("ListBucketResult", "Name", "MaxKeys", page.encodeKey(page.Prefix)).
@@ -142,7 +150,7 @@ func (r *request) listObjectVersions() error {
 	if err := cmp.Or(err, s3xml.CheckVersionID(versionMarker)); err != nil {
 		return err
 	}
-	if page.result, err = r.session.ListObjects(r.ctx, page.Listing); err != nil {
+	if page.result, err = r.admitPage(r.session.ListObjects(r.ctx, page.Listing)); err != nil {
 		return err
 	}
 	page.startDocument("ListVersionsResult", "Name", "MaxKeys", page.encodeKey(page.Prefix)).
@@ -163,7 +171,7 @@ func (r *request) listUploads() error {
 	if idMarker != "" && len(decodeUploadID(idMarker)) != schema.UploadIDSize {
 		return s3error.InvalidArgument.Errorf("upload-id-marker is %q, expected the NextUploadIdMarker of a listing", idMarker)
 	}
-	if page.result, err = r.session.ListUploads(r.ctx, page.Listing, decodeUploadID(idMarker)); err != nil {
+	if page.result, err = r.admitPage(r.session.ListUploads(r.ctx, page.Listing, decodeUploadID(idMarker))); err != nil {
 		return err
 	}
 	page.startDocument("ListMultipartUploadsResult", "Bucket", "MaxUploads", page.encodeKey(page.Prefix)).

@@ -76,8 +76,6 @@ func (r *request) putPart() error {
 	number, err := r.parsePartNumber()
 	if err != nil {
 		return err
-	} else if r.Header[copySourceHeader] != nil {
-		return r.copyPart(number)
 	}
 	body, err := r.openContent()
 	if err != nil {
@@ -93,8 +91,10 @@ func (r *request) putPart() error {
 	return r.writeStatus(http.StatusOK, nil)
 }
 
-func (r *request) copyPart(number uint32) error {
-	source, err := parseCopySource(r.Header.Get(copySourceHeader))
+func (r *request) copyPart() error {
+	number, numberErr := r.parsePartNumber()
+	source, sourceErr := parseCopySource(r.Header.Get(copySourceHeader))
+	err := cmp.Or(numberErr, sourceErr)
 	if err != nil {
 		return err
 	}

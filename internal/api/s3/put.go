@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -20,8 +21,6 @@ func (r *request) putObject() error {
 	write, err := parseWrite(r.path, r.Header)
 	if err != nil {
 		return err
-	} else if r.Header[copySourceHeader] != nil {
-		return r.copyObject(write)
 	}
 	body, err := r.openContent()
 	if err == nil {
@@ -44,12 +43,13 @@ func (r *request) saveObject(write objects.Write, body *payload.Reader) (etag st
 	return etag, nil
 }
 
-func (r *request) copyObject(write objects.Write) error {
+func (r *request) copyObject() error {
+	write, writeErr := parseWrite(r.path, r.Header)
 	source, sourceErr := parseCopySource(r.Header.Get(copySourceHeader))
 	replacesMetadata, metadataErr := r.parseDirective("x-amz-metadata-directive")
 	replacesTags, tagsErr := r.parseDirective("x-amz-tagging-directive")
 	algorithm, algorithmErr := checksum.ParseAlgorithm(r.Header.Get(checksumAlgorithmHeader))
-	err := cmp.Or(sourceErr, metadataErr, tagsErr, algorithmErr)
+	err := cmp.Or(writeErr, sourceErr, metadataErr, tagsErr, algorithmErr)
 	if err != nil {
 		return err
 	}
@@ -75,10 +75,11 @@ func (r *request) copyObject(write objects.Write) error {
 }
 
 func (r *request) checkCopySource(source objects.Object) error {
-	if checkReadConditions(r.Header, copySourceHeader+"-", source) != nil {
+	err := checkReadConditions(r.Header, copySourceHeader+"-", source)
+	if errors.Is(err, errNotModified) {
 		return objects.ErrPreconditionFailed
 	}
-	return nil
+	return err
 }
 
 func parseCopySource(text string) (objects.Path, error) {

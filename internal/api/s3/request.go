@@ -29,6 +29,8 @@ type request struct {
 	// signature is nil in an anonymous request.
 	signature *signature.Signature
 	session   *objects.Session
+	// reservedBytes is the sum of the calls of reserveMemory.
+	reservedBytes int
 
 	// These are for the metrics.
 	class       operationClass

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -19,8 +20,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// keepAliveInterval is well below the read timeouts of clients and proxies.
-const keepAliveInterval = 10 * time.Second
+const (
+	// earlyStatusDelay exceeds the default time after which a request fails in an outage or on full disks, which is
+	// 20 s. It is below the read timeouts of clients and proxies, of which the shortest common one is 30 s.
+	earlyStatusDelay  = 25 * time.Second
+	keepAliveInterval = 10 * time.Second
+)
 
 // responsePhase is how much of a response has been sent.
 type responsePhase int
@@ -31,6 +36,8 @@ const (
 	phaseAwaitingDocument
 	// phaseSendingContent can report an error only by a body that is shorter than its Content-Length.
 	phaseSendingContent
+	// phaseAborted follows an error in phaseAwaitingDocument. The connection must be closed within the body.
+	phaseAborted
 )
 
 type response struct {
@@ -88,11 +95,11 @@ func (r *response) runWithKeepAlive(operation func()) {
 	isDone := make(chan struct{})
 	defer close(isDone)
 	sender.Go(func() {
-		for {
+		for delay := earlyStatusDelay; ; delay = keepAliveInterval {
 			select {
 			case <-isDone:
 				return
-			case <-time.After(keepAliveInterval):
+			case <-time.After(delay):
 			}
 			if r.phase == phaseUnstarted {
 				r.startDocument(http.StatusOK)
@@ -106,6 +113,15 @@ func (r *response) runWithKeepAlive(operation func()) {
 
 func (r *response) writeError(err *s3error.Error, resource string) {
 	if r.phase == phaseSendingContent {
+		return
+	}
+	if r.phase == phaseAwaitingDocument {
+		// Some clients take the status 200 with any well-formed document for a success.
+		s3xml.EncodeError(err, resource, r.requestID).FinishDocument(func(text []byte) {
+			_, _ = r.writer.Write(bytes.TrimSuffix(text, []byte("</Error>")))
+		})
+		_ = http.NewResponseController(r.writer).Flush()
+		r.phase = phaseAborted
 		return
 	}
 	r.setHeader("Cache-Control", "no-store")

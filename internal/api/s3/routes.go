@@ -37,50 +37,57 @@ type routeKey struct {
 }
 
 type route struct {
-	serve func(*request) error
-	class operationClass
+	serve   func(*request) error
+	class   operationClass
+	honored checkSet
 }
 
 var routes = map[routeKey]route{
-	{http.MethodGet, onService, ""}: {(*request).listBuckets, classList},
+	{http.MethodGet, onService, ""}: {(*request).listBuckets, classList, 0},
 
-	{http.MethodPut, onBucket, ""}:             {(*request).createBucket, classOther},
-	{http.MethodHead, onBucket, ""}:            {(*request).headBucket, classOther},
-	{http.MethodDelete, onBucket, ""}:          {(*request).deleteBucket, classOther},
-	{http.MethodGet, onBucket, ""}:             {(*request).listObjects, classList},
-	{http.MethodGet, onBucket, "versions"}:     {(*request).listObjectVersions, classList},
-	{http.MethodGet, onBucket, "uploads"}:      {(*request).listUploads, classList},
-	{http.MethodPost, onBucket, ""}:            {(*request).postObject, classUpload},
-	{http.MethodPost, onBucket, "delete"}:      {(*request).deleteObjects, classDelete},
-	{http.MethodGet, onBucket, "location"}:     {(*request).getBucketLocation, classOther},
-	{http.MethodGet, onBucket, "versioning"}:   {(*request).getBucketVersioning, classOther},
-	{http.MethodGet, onBucket, "acl"}:          {(*request).getACL, classOther},
-	{http.MethodPut, onBucket, "acl"}:          {(*request).putACL, classOther},
-	{http.MethodGet, onBucket, "cors"}:         {(*request).getBucketCORS, classOther},
-	{http.MethodPut, onBucket, "cors"}:         {(*request).setBucketCORS, classOther},
-	{http.MethodDelete, onBucket, "cors"}:      {(*request).setBucketCORS, classOther},
-	{http.MethodGet, onBucket, "lifecycle"}:    {(*request).getBucketLifecycle, classOther},
-	{http.MethodPut, onBucket, "lifecycle"}:    {(*request).setBucketLifecycle, classOther},
-	{http.MethodDelete, onBucket, "lifecycle"}: {(*request).setBucketLifecycle, classOther},
-	{http.MethodGet, onBucket, "tagging"}:      {(*request).getBucketTags, classOther},
-	{http.MethodPut, onBucket, "tagging"}:      {(*request).setBucketTags, classOther},
-	{http.MethodDelete, onBucket, "tagging"}:   {(*request).setBucketTags, classOther},
+	{http.MethodPut, onBucket, ""}:             {(*request).createBucket, classOther, checksDigests},
+	{http.MethodHead, onBucket, ""}:            {(*request).headBucket, classOther, 0},
+	{http.MethodDelete, onBucket, ""}:          {(*request).deleteBucket, classOther, 0},
+	{http.MethodGet, onBucket, ""}:             {(*request).listObjects, classList, 0},
+	{http.MethodGet, onBucket, "versions"}:     {(*request).listObjectVersions, classList, 0},
+	{http.MethodGet, onBucket, "uploads"}:      {(*request).listUploads, classList, 0},
+	{http.MethodPost, onBucket, ""}:            {(*request).postObject, classUpload, checksFormFields},
+	{http.MethodPost, onBucket, "delete"}:      {(*request).deleteObjects, classDelete, checksDigests},
+	{http.MethodGet, onBucket, "location"}:     {(*request).getBucketLocation, classOther, 0},
+	{http.MethodGet, onBucket, "versioning"}:   {(*request).getBucketVersioning, classOther, 0},
+	{http.MethodGet, onBucket, "acl"}:          {(*request).getACL, classOther, 0},
+	{http.MethodPut, onBucket, "acl"}:          {(*request).putACL, classOther, 0},
+	{http.MethodGet, onBucket, "cors"}:         {(*request).getBucketCORS, classOther, 0},
+	{http.MethodPut, onBucket, "cors"}:         {(*request).setBucketCORS, classOther, checksDigests},
+	{http.MethodDelete, onBucket, "cors"}:      {(*request).setBucketCORS, classOther, 0},
+	{http.MethodGet, onBucket, "lifecycle"}:    {(*request).getBucketLifecycle, classOther, 0},
+	{http.MethodPut, onBucket, "lifecycle"}:    {(*request).setBucketLifecycle, classOther, checksDigests},
+	{http.MethodDelete, onBucket, "lifecycle"}: {(*request).setBucketLifecycle, classOther, 0},
+	{http.MethodGet, onBucket, "tagging"}:      {(*request).getBucketTags, classOther, 0},
+	{http.MethodPut, onBucket, "tagging"}:      {(*request).setBucketTags, classOther, checksDigests},
+	{http.MethodDelete, onBucket, "tagging"}:   {(*request).setBucketTags, classOther, 0},
 
-	{http.MethodPut, onObject, ""}:            {(*request).putObject, classUpload},
-	{http.MethodGet, onObject, ""}:            {(*request).getObject, classRead},
-	{http.MethodHead, onObject, ""}:           {(*request).getObject, classRead},
-	{http.MethodDelete, onObject, ""}:         {(*request).deleteObject, classDelete},
-	{http.MethodGet, onObject, "attributes"}:  {(*request).getObjectAttributes, classRead},
-	{http.MethodGet, onObject, "acl"}:         {(*request).getACL, classOther},
-	{http.MethodPut, onObject, "acl"}:         {(*request).putACL, classOther},
-	{http.MethodGet, onObject, "tagging"}:     {(*request).getObjectTags, classOther},
-	{http.MethodPut, onObject, "tagging"}:     {(*request).setObjectTags, classOther},
-	{http.MethodDelete, onObject, "tagging"}:  {(*request).setObjectTags, classOther},
-	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther},
-	{http.MethodPut, onObject, "uploadId"}:    {(*request).putPart, classUpload},
-	{http.MethodGet, onObject, "uploadId"}:    {(*request).listParts, classList},
-	{http.MethodPost, onObject, "uploadId"}:   {(*request).completeUpload, classOther},
-	{http.MethodDelete, onObject, "uploadId"}: {(*request).abortUpload, classOther},
+	{http.MethodPut, onObject, ""}:            {(*request).putObject, classUpload, checksETags | checksDigests},
+	{http.MethodGet, onObject, ""}:            {(*request).getObject, classRead, checksRead},
+	{http.MethodHead, onObject, ""}:           {(*request).getObject, classRead, checksRead},
+	{http.MethodDelete, onObject, ""}:         {(*request).deleteObject, classDelete, checksETags | checksSizeAndTime},
+	{http.MethodGet, onObject, "attributes"}:  {(*request).getObjectAttributes, classRead, checksRead},
+	{http.MethodGet, onObject, "acl"}:         {(*request).getACL, classOther, 0},
+	{http.MethodPut, onObject, "acl"}:         {(*request).putACL, classOther, 0},
+	{http.MethodGet, onObject, "tagging"}:     {(*request).getObjectTags, classOther, 0},
+	{http.MethodPut, onObject, "tagging"}:     {(*request).setObjectTags, classOther, checksDigests},
+	{http.MethodDelete, onObject, "tagging"}:  {(*request).setObjectTags, classOther, 0},
+	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther, 0},
+	{http.MethodPut, onObject, "uploadId"}:    {(*request).putPart, classUpload, checksDigests},
+	{http.MethodGet, onObject, "uploadId"}:    {(*request).listParts, classList, 0},
+	{http.MethodPost, onObject, "uploadId"}:   {(*request).completeUpload, classOther, checksETags | checksObjectSize | checksDigests},
+	{http.MethodDelete, onObject, "uploadId"}: {(*request).abortUpload, classOther, 0},
+}
+
+// copyRoutes replace those of routes if the request has x-amz-copy-source.
+var copyRoutes = map[routeKey]route{
+	{http.MethodPut, onObject, ""}:         {(*request).copyObject, classUpload, checksETags | checksCopySource},
+	{http.MethodPut, onObject, "uploadId"}: {(*request).copyPart, classUpload, checksCopySource | checksCopyRange},
 }
 
 // subresources has all of S3's, with a route or not.
@@ -115,6 +122,9 @@ func (r *request) findRoute() (route, error) {
 	slices.Sort(names)
 	key.subresource = strings.Join(names, "&")
 	found, isFound := routes[key]
+	if copyRoute, canCopy := copyRoutes[key]; canCopy && r.Header[copySourceHeader] != nil {
+		found = copyRoute
+	}
 	switch {
 	case !isFound && key.subresource == "":
 		return found, s3error.MethodNotAllowed.Errorf("the method %s is not allowed on %s", key.method, key.kind)
@@ -137,7 +147,6 @@ var unsupportedHeaders = []struct{ prefix, feature, neutralValue string }{
 	{"X-Amz-Storage-Class", "a storage class other than " + s3xml.StorageClass, s3xml.StorageClass},
 	{"X-Amz-Website-Redirect-Location", "website hosting", ""},
 	{"X-Amz-Write-Offset-Bytes", "appending", ""},
-	{"X-Amz-If-Match-Initiated-Time", "a conditional abort", ""},
 }
 
 // checkHeaderSupport refuses the headers whose effect a client would otherwise rely on.
@@ -149,9 +158,8 @@ func checkHeaderSupport(header http.Header) error {
 		if strings.HasSuffix(name, "-Expected-Bucket-Owner") && !strings.HasPrefix(name, userMetadataPrefix) && values[0] != s3xml.OwnerID {
 			return s3error.AccessDenied.Errorf("%s is %q, but the owner of every bucket is %q", strings.ToLower(name), values[0], s3xml.OwnerID)
 		}
-		isSet := values[0] != "" || strings.HasPrefix(name, "X-Amz-If-") // An empty condition is still a condition.
 		for _, unsupported := range unsupportedHeaders {
-			if strings.HasPrefix(name, unsupported.prefix) && isSet && (values[0] == "" || !strings.EqualFold(values[0], unsupported.neutralValue)) {
+			if strings.HasPrefix(name, unsupported.prefix) && values[0] != "" && !strings.EqualFold(values[0], unsupported.neutralValue) {
 				return s3error.NotImplemented.Errorf("%s requests %s, which is not implemented", strings.ToLower(name), unsupported.feature)
 			}
 		}

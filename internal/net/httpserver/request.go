@@ -145,7 +145,11 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 	request = request.WithContext(c.template.Context())
 	request.RemoteAddr, request.TLS = c.template.RemoteAddr, c.template.TLS
 	c.attachBody(request)
-	c.body.awaitsContinue = expectsContinue && request.ProtoMinor > 0 && request.ContentLength != 0
+	c.body.awaitsContinue = expectsContinue && request.ProtoMinor > 0
+	if c.body.awaitsContinue && request.ContentLength == 0 {
+		// Without "100 Continue", botocore takes the status of this response for that of the next one.
+		_, _ = c.body.Read(nil) // If the write fails, so does that of the response.
+	}
 	return request, 0, nil
 }
 

@@ -199,6 +199,16 @@ func TestRequestsDoNotShareState(t *testing.T) {
 	require.Equal(t, "GET /b  HTTP/1.1 i map[] 0  false\n", body)
 }
 
+func TestEmptyBodyGetsTheContinueThatItExpects(t *testing.T) {
+	_, address := startServer(t, newTestConfig(serveScript))
+	_, reader := sendText(t, address, "PUT / HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n")
+	for _, expected := range []int{http.StatusContinue, http.StatusOK} {
+		status, _, closes := readResponse(t, reader)
+		require.Equal(t, expected, status)
+		require.False(t, closes)
+	}
+}
+
 func TestTimeouts(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	t.Run("idle", func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,25 +32,29 @@ type Bucket struct {
 }
 
 func (s *Store) loadBucket(ctx context.Context, name string, credential *schema.Credential) (*Bucket, error) {
+	readTime := time.Now()
 	result, err := s.queryIndex(ctx, &schema.Query{Credential: credential, Kind: &schema.Query_GetBucket{GetBucket: &schema.GetBucket{Name: name}}})
 	if errors.Is(err, errNoSuchBucket) {
-		s.buckets.setRow(name, nil)
+		s.buckets.dropBucket(name)
 	}
 	if err != nil {
 		return nil, err
 	}
 	bucket := &Bucket{Bucket: result.Bucket, Config: result.BucketConfig}
-	s.buckets.setRow(name, bucket)
+	s.buckets.setBucket(name, bucket, readTime)
 	return bucket, nil
 }
 
 // GetCORSRules needs no access key, since a preflight has none. With allowsCached, the rules may be a second old.
 func (s *Store) GetCORSRules(ctx context.Context, bucketName string, allowsCached bool) (_ []*schema.CorsRule, err error) {
-	bucket := s.buckets.getRow(bucketName)
-	if bucket == nil || !allowsCached {
-		if bucket, err = s.loadBucket(ctx, bucketName, nil); err != nil {
-			return nil, err
-		}
+	var bucket *Bucket
+	if allowsCached {
+		bucket, err = s.getRecentBucket(ctx, bucketName)
+	} else {
+		bucket, err = s.loadBucket(ctx, bucketName, nil)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return bucket.Config.GetCorsRules(), nil
 }
@@ -87,7 +92,7 @@ func (s *Session) CreateBucket(ctx context.Context, name, region string) error {
 	if !regionPattern.MatchString(region) {
 		return s3error.InvalidLocationConstraint.Errorf("the location constraint is %.100q, expected up to 63 letters, digits and hyphens", region)
 	}
-	defer s.store.buckets.setRow(name, nil)
+	defer s.store.buckets.invalidateBucket(name)
 	return s.runAuthorized(ctx, name, permitWrite, func() error {
 		_, err := s.applyOperation(ctx, &schema.Operation{Kind: &schema.Operation_CreateBucket{CreateBucket: &schema.CreateBucket{Name: name, Region: region}}})
 		return err
@@ -96,7 +101,7 @@ func (s *Session) CreateBucket(ctx context.Context, name, region string) error {
 
 // ConfigureBucket ignores change.BucketId.
 func (s *Session) ConfigureBucket(ctx context.Context, name string, change *schema.ConfigureBucket) error {
-	defer s.store.buckets.setRow(name, nil)
+	defer s.store.buckets.invalidateBucket(name)
 	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "ConfigureBucket", Bucket: name, Details: audit.DescribeMessage(change)}, func(bucketID uint64) *schema.Operation {
 		change := proto.CloneOf(change)
 		change.BucketId = bucketID
@@ -107,7 +112,7 @@ func (s *Session) ConfigureBucket(ctx context.Context, name string, change *sche
 
 // DeleteBucket deletes a bucket without objects, and aborts its uploads.
 func (s *Session) DeleteBucket(ctx context.Context, name string) error {
-	defer s.store.buckets.setRow(name, nil)
+	defer s.store.buckets.invalidateBucket(name)
 	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "DeleteBucket", Bucket: name}, func(bucketID uint64) *schema.Operation {
 		return &schema.Operation{Kind: &schema.Operation_DeleteBucket{DeleteBucket: &schema.DeleteBucket{BucketId: bucketID}}}
 	})

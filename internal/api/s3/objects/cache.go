@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// refreshInterval bounds the use of what the index does not validate: a bucket's configuration, and
-	// a revoked key's right to send a body.
+	// refreshInterval bounds the use of what the index does not validate: a revoked key's right to send a body.
 	refreshInterval   = time.Second
 	maxCachedRowCount = 4096
 )

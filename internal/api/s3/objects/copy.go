@@ -27,9 +27,10 @@ type Copy struct {
 	Algorithm schema.Checksum_Algorithm
 }
 
-// keepsContent reports whether the copy only changes the row of source.
+// keepsContent reports whether the copy only changes the row of source. That of a multipart object lacks the content's MD5.
 func (c *Copy) keepsContent(source Object) bool {
-	return c.Source == c.Target.Path && (c.Algorithm == schema.Checksum_NONE || c.Algorithm == source.Checksum.GetAlgorithm())
+	keepsAlgorithm := c.Algorithm == schema.Checksum_NONE || c.Algorithm == source.Checksum.GetAlgorithm()
+	return c.Source == c.Target.Path && source.PartCount == 0 && keepsAlgorithm
 }
 
 // CopyObject copies the bytes, since objects share no file. A copy onto itself never undoes a concurrent write.

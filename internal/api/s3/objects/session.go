@@ -113,12 +113,14 @@ func (s *Session) runAuthorized(ctx context.Context, bucketName string, required
 // runInBucket is runAuthorized for an existing bucket. It also repeats attempt if the bucket has been replaced.
 func (s *Session) runInBucket(ctx context.Context, name string, required permission, attempt func(*Bucket) error) error {
 	return s.runAuthorized(ctx, name, required, func() error {
-		if bucket := s.store.buckets.getRow(name); bucket != nil {
-			if err := attempt(bucket); !errors.Is(err, errNoSuchBucket) {
-				return err
-			}
+		bucket, err := s.store.getRecentBucket(ctx, name)
+		if err == nil {
+			err = attempt(bucket)
 		}
-		bucket, err := s.store.loadBucket(ctx, name, s.getCredential())
+		if !errors.Is(err, errNoSuchBucket) {
+			return err
+		}
+		bucket, err = s.store.loadBucket(ctx, name, s.getCredential())
 		if err != nil {
 			return err
 		}

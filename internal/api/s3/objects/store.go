@@ -43,7 +43,7 @@ type Files interface {
 type Config struct {
 	Index Index
 	Files Files
-	// UploadBuffers bounds the memory of the content that is being saved.
+	// UploadBuffers bounds the memory of the content that is being saved, and of the cached configurations of buckets.
 	UploadBuffers *bufferpool.Budget
 	// IndexTimeout bounds each call of the index, with its retries.
 	IndexTimeout time.Duration
@@ -55,11 +55,13 @@ type Config struct {
 type Store struct {
 	config     Config
 	accessKeys rowCache[schema.AccessKey]
-	buckets    rowCache[Bucket]
+	buckets    bucketCache
 }
 
 // NewStore returns a store with empty caches.
-func NewStore(config Config) *Store { return &Store{config: config} }
+func NewStore(config Config) *Store {
+	return &Store{config: config, buckets: bucketCache{budget: config.UploadBuffers, entries: map[string]*bucketEntry{}}}
+}
 
 func (s *Store) queryIndex(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.IndexTimeout)

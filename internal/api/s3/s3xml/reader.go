@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -17,7 +18,32 @@ const (
 	MaxDocumentSize = 4 << 20
 	maxElementCount = 50_000
 	maxDepth        = 8
+	// maxTokenSize bounds one tag or text, since encoding/xml builds all attributes of a tag before it returns any.
+	maxTokenSize      = 32 << 10
+	maxAttributeCount = 8
+
+	// MemoryFactor covers the copies of a text in a document, in its decoded form, in a call of the index and in the response.
+	MemoryFactor = 8
+	// tagMemory is half of what an element and its decoded form take, since most have two tags.
+	tagMemory = 256
+	// tokenMemoryFactor covers a tag that has only empty attributes.
+	tokenMemoryFactor = 40
 )
+
+// EstimateMemory returns the bytes that a request needs to decode and execute the document in source.
+func EstimateMemory(source *io.SectionReader) int {
+	var counter tagCounter
+	_, _ = io.Copy(&counter, source) // Decoding reports an error of source.
+	size := int(source.Size())
+	return MemoryFactor*size + tagMemory*min(int(counter), 2*maxElementCount) + tokenMemoryFactor*min(size, maxTokenSize)
+}
+
+type tagCounter int
+
+func (c *tagCounter) Write(text []byte) (int, error) {
+	*c += tagCounter(bytes.Count(text, []byte("<")))
+	return len(text), nil
+}
 
 // document is a decoded tree, and the first error in interpreting it. Accessors of a missing or invalid
 // element return zero values, so a decoder checks for an error once, with finishDecoding.
@@ -37,7 +63,7 @@ type element struct {
 // decodeDocument passes the root, which must be named rootName, to interpret.
 func decodeDocument[T any](source io.Reader, rootName string, interpret func(root *element) T) (result T, err error) {
 	d := &document{}
-	if err := d.readElements(xml.NewDecoder(source)); err != nil {
+	if err := d.readElements(source); err != nil {
 		return result, s3error.MalformedXML.Errorf("the body is not a valid %s document: %v", rootName, err)
 	}
 	root := d.elements[0]
@@ -48,11 +74,15 @@ func decodeDocument[T any](source io.Reader, rootName string, interpret func(roo
 	return result, d.finishDecoding()
 }
 
-func (d *document) readElements(decoder *xml.Decoder) error {
-	top := &element{}
+func (d *document) readElements(source io.Reader) error {
+	limited := &io.LimitedReader{R: source}
+	decoder, top := xml.NewDecoder(limited), &element{}
 	for stack := []*element{top}; ; {
+		limited.N = maxTokenSize
 		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
+		if limited.N == 0 {
+			return fmt.Errorf("it has a tag or a text near or above the limit of %d bytes", maxTokenSize)
+		} else if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return err
@@ -62,6 +92,9 @@ func (d *document) readElements(decoder *xml.Decoder) error {
 		case xml.StartElement:
 			if len(stack) > maxDepth || len(d.elements) == maxElementCount {
 				return errors.New("it has too many elements, or too deep ones")
+			}
+			if len(token.Attr) > maxAttributeCount {
+				return fmt.Errorf("the element %.100q has %d attributes, above the limit of %d", token.Name.Local, len(token.Attr), maxAttributeCount)
 			}
 			child := &element{document: d, name: token.Name.Local}
 			d.elements, parent.children, stack = append(d.elements, child), append(parent.children, child), append(stack, child)

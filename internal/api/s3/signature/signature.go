@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/mail"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,7 @@ type Signature struct {
 // Parse returns the signature of a request, or nil if it is anonymous. It checks all that needs no secret.
 // virtualBucket is the bucket that the Host names, or empty.
 //
-// Parse copies the x-amz-* parameters of a presigned URL to r.Header. The signature covers all such headers.
+// Parse copies the x-amz-* parameters of a presigned URL, or of any request of version 4, to r.Header. The signature covers all such headers.
 func Parse(r *http.Request, query url.Values, virtualBucket string, now time.Time) (*Signature, error) {
 	authorization := r.Header.Get("Authorization")
 	isPresignedV4 := query.Has("X-Amz-Signature") || query.Has("X-Amz-Credential")
@@ -136,11 +137,17 @@ func CanonicalizeName(name string) string {
 	return http.CanonicalHeaderKey(name)
 }
 
-// copyAmzParameters adds to header the x-amz-* parameters that it lacks.
-func copyAmzParameters(header http.Header, query url.Values) {
+// copyAmzParameters adds the x-amz-* parameters to header. No header may replace one, except UnsignedPayload.
+func copyAmzParameters(header http.Header, query url.Values) error {
 	for name, values := range query {
-		if name = CanonicalizeName(name); strings.HasPrefix(name, amzPrefix) && header[name] == nil {
+		switch name = CanonicalizeName(name); {
+		case !strings.HasPrefix(name, amzPrefix):
+		case header[name] == nil:
 			header[name] = values
+		case name == PayloadHeader && slices.Equal(values, []string{UnsignedPayload}):
+		case !slices.Equal(header[name], values):
+			return s3error.InvalidArgument.Errorf("%s is %.100q in the query, but %.100q in a header", strings.ToLower(name), values, header[name])
 		}
 	}
+	return nil
 }

@@ -69,6 +69,27 @@ func TestSignatureCoversTheRequest(t *testing.T) {
 	}
 }
 
+func TestHeaderDoesNotReplaceASignedPayloadHash(t *testing.T) {
+	for _, parameter := range []string{PayloadHeader, strings.ToLower(PayloadHeader)} {
+		for _, test := range []struct {
+			signed, header string
+			expected       error
+		}{
+			{emptySHA256, UnsignedPayload, s3error.InvalidArgument},
+			{emptySHA256, "", s3error.InvalidArgument},
+			{emptySHA256, strings.Repeat("0", 64), s3error.InvalidArgument},
+			{emptySHA256, emptySHA256, nil},
+			{UnsignedPayload, emptySHA256, nil},
+		} {
+			text := strings.Replace(queryV4, "?", "?"+parameter+"="+test.signed+"&", 1) + PayloadHeader + ": " + test.header + "\n\n"
+			r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(text)))
+			require.NoError(t, err)
+			_, err = Parse(r, r.URL.Query(), "", timeV4)
+			require.ErrorIs(t, err, test.expected, text)
+		}
+	}
+}
+
 func TestSignatureExpires(t *testing.T) {
 	for _, test := range []struct {
 		text     string

@@ -49,7 +49,9 @@ func parseQueryV2(r *http.Request, query url.Values, virtualBucket string, now t
 	if err := checkExpiry(time.Unix(expirySeconds, 0), now); err != nil {
 		return nil, err
 	}
-	copyAmzParameters(r.Header, query)
+	if err := copyAmzParameters(r.Header, query); err != nil {
+		return nil, err
+	}
 	s := &Signature{AccessKeyID: query.Get("AWSAccessKeyId"), value: query.Get("Signature")}
 	s.setStringsV2(r, query, virtualBucket, query.Get("Expires"))
 	return s, nil

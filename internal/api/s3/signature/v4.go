@@ -54,7 +54,10 @@ func parseHeaderV4(r *http.Request, query url.Values, parameters string, now tim
 		return nil, s3error.InvalidRequest.Errorf("a signed request with a body needs the header x-amz-content-sha256")
 	}
 	s.setStringToSign(r, query, signedHeaders, cmp.Or(payloadHash, emptySHA256))
-	return s, checkSignedHeaders(r.Header, nil, signedHeaders)
+	if err := checkSignedHeaders(r.Header, nil, signedHeaders); err != nil {
+		return nil, err
+	}
+	return s, copyAmzParameters(r.Header, query)
 }
 
 func parseQueryV4(r *http.Request, query url.Values, now time.Time) (*Signature, error) {
@@ -81,8 +84,7 @@ func parseQueryV4(r *http.Request, query url.Values, now time.Time) (*Signature,
 		payloadHash = r.Header.Get(PayloadHeader)
 	}
 	s.setStringToSign(r, query, signedHeaders, payloadHash)
-	copyAmzParameters(r.Header, query)
-	return s, nil
+	return s, copyAmzParameters(r.Header, query)
 }
 
 // setCredential requires the timestamp.
