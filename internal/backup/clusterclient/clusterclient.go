@@ -18,10 +18,17 @@ const RetryTimeout = time.Minute
 
 // Call retries procedure while the cluster is unavailable.
 func Call[Request, Response any](ctx context.Context, cluster *client.Client, procedure rpc.Procedure[Request, Response], request *Request) (response *Response, err error) {
-	err = cluster.RetryCall(ctx, func() (err error) {
-		response, err = procedure.CallAny(ctx, cluster.MetadataNodes(), request)
-		return err
-	})
+	send := func() error {
+		return cluster.RetryCall(ctx, func() (err error) {
+			response, err = procedure.CallAny(ctx, cluster.MetadataNodes(), request)
+			return err
+		})
+	}
+	if command, isCommand := any(request).(protocol.GuardedRequest); isCommand {
+		err = protocol.CallGuardedAny(ctx, cluster.MetadataNodes(), command, send)
+	} else {
+		err = send()
+	}
 	if rpc.CodeOf(err) == rpc.Unimplemented {
 		err = fmt.Errorf(`every metadata node needs this release, and the cluster "smalti admin finalize": %w`, err)
 	}

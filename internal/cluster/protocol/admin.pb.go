@@ -1381,8 +1381,9 @@ type MoveReplicaRequest struct {
 	// Empty selects the best server.
 	Target string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	// As in SealVolumeRequest.
-	Immediate     bool `protobuf:"varint,4,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Immediate     bool          `protobuf:"varint,4,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	DryRun        bool          `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1453,13 @@ func (x *MoveReplicaRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *MoveReplicaRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 // DrainServerRequest moves all replicas off a server or one of its disks.
 type DrainServerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1459,8 +1467,9 @@ type DrainServerRequest struct {
 	// 0 means the whole server.
 	Disk uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Ends the drain instead. Moves that have started are completed.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Cancel        bool          `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	DryRun        bool          `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,10 +1532,18 @@ func (x *DrainServerRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *DrainServerRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 // RemoveServerRequest takes a stopped server without replicas off the list.
 type RemoveServerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Guard         *CommandGuard          `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,12 +1585,20 @@ func (x *RemoveServerRequest) GetServer() string {
 	return ""
 }
 
+func (x *RemoveServerRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 // RebalanceRequest moves replicas from the fullest disks to the emptiest, until
 // ClusterStatus.rebalancing is false again.
 type RebalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cancel        bool                   `protobuf:"varint,1,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Guard         *CommandGuard          `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1645,13 @@ func (x *RebalanceRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RebalanceRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 // SealVolumeRequest closes a volume.
@@ -1907,7 +1939,8 @@ type PauseRequest struct {
 	// Pauses the replacement of lost replicas, drains and rebalancing.
 	Repair *bool `protobuf:"varint,2,opt,name=repair,proto3,oneof" json:"repair,omitempty"`
 	// Pauses new encodings, and the replacement of full replicas by index replicas. From cluster version 4 on.
-	Encoding      *bool `protobuf:"varint,70,opt,name=encoding,proto3,oneof" json:"encoding,omitempty"`
+	Encoding      *bool         `protobuf:"varint,70,opt,name=encoding,proto3,oneof" json:"encoding,omitempty"`
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,11 +1996,18 @@ func (x *PauseRequest) GetEncoding() bool {
 	return false
 }
 
+func (x *PauseRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/encoding.proto\x1a(internal/cluster/protocol/metadata.proto\x1a'internal/cluster/protocol/reclaim.proto\"\xe8\n" +
+	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a(internal/cluster/protocol/encoding.proto\x1a%internal/cluster/protocol/guard.proto\x1a(internal/cluster/protocol/metadata.proto\x1a'internal/cluster/protocol/reclaim.proto\"\xe8\n" +
 	"\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
@@ -2112,23 +2152,27 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12+\n" +
 	"\x11unplaceable_count\x18\x04 \x01(\rR\x10unplaceableCount\x12&\n" +
-	"\x0fno_server_count\x18\x05 \x01(\rR\rnoServerCount\"\x93\x01\n" +
+	"\x0fno_server_count\x18\x05 \x01(\rR\rnoServerCount\"\xc8\x01\n" +
 	"\x12MoveReplicaRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12\x1c\n" +
 	"\timmediate\x18\x04 \x01(\bR\timmediate\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"q\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"\xa6\x01\n" +
 	"\x12DrainServerRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"-\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"b\n" +
 	"\x13RemoveServerRequest\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\tR\x06server\"C\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"x\n" +
 	"\x10RebalanceRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"I\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"I\n" +
 	"\x11SealVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1c\n" +
 	"\timmediate\x18\x02 \x01(\bR\timmediate\"\xaa\x01\n" +
@@ -2149,13 +2193,14 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\x12;\n" +
 	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\x12!\n" +
 	"\ffailed_count\x18\x05 \x01(\rR\vfailedCount\x12@\n" +
-	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"\x98\x01\n" +
+	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"\xcd\x01\n" +
 	"\fPauseRequest\x12#\n" +
 	"\n" +
 	"compaction\x18\x01 \x01(\bH\x00R\n" +
 	"compaction\x88\x01\x01\x12\x1b\n" +
 	"\x06repair\x18\x02 \x01(\bH\x01R\x06repair\x88\x01\x01\x12\x1f\n" +
-	"\bencoding\x18F \x01(\bH\x02R\bencoding\x88\x01\x01B\r\n" +
+	"\bencoding\x18F \x01(\bH\x02R\bencoding\x88\x01\x01\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB\r\n" +
 	"\v_compactionB\t\n" +
 	"\a_repairB\v\n" +
 	"\t_encodingB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
@@ -2202,6 +2247,7 @@ var file_internal_cluster_protocol_admin_proto_goTypes = []any{
 	(DiskHealth)(0),                   // 25: smalti.protocol.DiskHealth
 	(VolumeState)(0),                  // 26: smalti.protocol.VolumeState
 	(*StripeDetail)(nil),              // 27: smalti.protocol.StripeDetail
+	(*CommandGuard)(nil),              // 28: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	2,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
@@ -2220,15 +2266,20 @@ var file_internal_cluster_protocol_admin_proto_depIdxs = []int32{
 	10, // 13: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
 	27, // 14: smalti.protocol.VolumeDetail.stripe:type_name -> smalti.protocol.StripeDetail
 	5,  // 15: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
-	18, // 16: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 17: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
-	18, // 18: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
-	6,  // 19: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 16: smalti.protocol.MoveReplicaRequest.guard:type_name -> smalti.protocol.CommandGuard
+	28, // 17: smalti.protocol.DrainServerRequest.guard:type_name -> smalti.protocol.CommandGuard
+	28, // 18: smalti.protocol.RemoveServerRequest.guard:type_name -> smalti.protocol.CommandGuard
+	28, // 19: smalti.protocol.RebalanceRequest.guard:type_name -> smalti.protocol.CommandGuard
+	18, // 20: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 21: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
+	18, // 22: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 23: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
+	28, // 24: smalti.protocol.PauseRequest.guard:type_name -> smalti.protocol.CommandGuard
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_admin_proto_init() }
@@ -2238,6 +2289,7 @@ func file_internal_cluster_protocol_admin_proto_init() {
 	}
 	file_internal_cluster_protocol_collection_proto_init()
 	file_internal_cluster_protocol_encoding_proto_init()
+	file_internal_cluster_protocol_guard_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
 	file_internal_cluster_protocol_reclaim_proto_init()
 	file_internal_cluster_protocol_admin_proto_msgTypes[20].OneofWrappers = []any{}

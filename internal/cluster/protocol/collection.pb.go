@@ -227,7 +227,8 @@ type NamedTokenChange struct {
 	BaseRevision uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	RevokedHash  []byte `protobuf:"bytes,3,opt,name=revoked_hash,json=revokedHash,proto3" json:"revoked_hash,omitempty"`
 	// Only for the audit log.
-	RevokedName   string `protobuf:"bytes,4,opt,name=revoked_name,json=revokedName,proto3" json:"revoked_name,omitempty"`
+	RevokedName   string        `protobuf:"bytes,4,opt,name=revoked_name,json=revokedName,proto3" json:"revoked_name,omitempty"`
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +289,13 @@ func (x *NamedTokenChange) GetRevokedName() string {
 		return x.RevokedName
 	}
 	return ""
+}
+
+func (x *NamedTokenChange) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 type ListNamedTokensRequest struct {
@@ -521,6 +529,7 @@ type ConfigureCollectionRequest struct {
 	ResetsCacheMaxAge bool `protobuf:"varint,9,opt,name=resets_cache_max_age,json=resetsCacheMaxAge,proto3" json:"resets_cache_max_age,omitempty"`
 	// Only for the default collection, and only in the log.
 	TokenChange   *NamedTokenChange `protobuf:"bytes,10,opt,name=token_change,json=tokenChange,proto3" json:"token_change,omitempty"`
+	Guard         *CommandGuard     `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +630,13 @@ func (x *ConfigureCollectionRequest) GetResetsCacheMaxAge() bool {
 func (x *ConfigureCollectionRequest) GetTokenChange() *NamedTokenChange {
 	if x != nil {
 		return x.TokenChange
+	}
+	return nil
+}
+
+func (x *ConfigureCollectionRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
 	}
 	return nil
 }
@@ -1097,7 +1113,7 @@ var File_internal_cluster_protocol_collection_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\"\xca\x02\n" +
+	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\xca\x02\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1119,12 +1135,13 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\x05scope\x18\x03 \x01(\rR\x05scope\x12 \n" +
 	"\vcollections\x18\x04 \x03(\tR\vcollections\x12&\n" +
 	"\x0fcreated_at_unix\x18\x05 \x01(\x03R\rcreatedAtUnix\x12&\n" +
-	"\x0fexpires_at_unix\x18\x06 \x01(\x03R\rexpiresAtUnix\"\xb4\x01\n" +
+	"\x0fexpires_at_unix\x18\x06 \x01(\x03R\rexpiresAtUnix\"\xe9\x01\n" +
 	"\x10NamedTokenChange\x125\n" +
 	"\acreated\x18\x01 \x01(\v2\x1b.smalti.protocol.NamedTokenR\acreated\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\x12!\n" +
 	"\frevoked_hash\x18\x03 \x01(\fR\vrevokedHash\x12!\n" +
-	"\frevoked_name\x18\x04 \x01(\tR\vrevokedName\"?\n" +
+	"\frevoked_name\x18\x04 \x01(\tR\vrevokedName\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"?\n" +
 	"\x16ListNamedTokensRequest\x12%\n" +
 	"\x0eknown_revision\x18\x01 \x01(\x04R\rknownRevision\"j\n" +
 	"\x17ListNamedTokensResponse\x12\x1a\n" +
@@ -1141,7 +1158,7 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryMark\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\rR\x06endKey\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xe5\x03\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\x9a\x04\n" +
 	"\x1aConfigureCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreates\x18\x02 \x01(\bR\acreates\x12\x1d\n" +
@@ -1156,7 +1173,8 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\x11previous_read_key\x18\b \x01(\tR\x0fpreviousReadKey\x12/\n" +
 	"\x14resets_cache_max_age\x18\t \x01(\bR\x11resetsCacheMaxAge\x12D\n" +
 	"\ftoken_change\x18\n" +
-	" \x01(\v2!.smalti.protocol.NamedTokenChangeR\vtokenChangeB\x0e\n" +
+	" \x01(\v2!.smalti.protocol.NamedTokenChangeR\vtokenChange\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB\x0e\n" +
 	"\f_ttl_secondsB\x0e\n" +
 	"\f_quota_bytesB\x18\n" +
 	"\x16_cache_max_age_seconds\"$\n" +
@@ -1220,19 +1238,22 @@ var file_internal_cluster_protocol_collection_proto_goTypes = []any{
 	(*ExpireFileRequest)(nil),          // 14: smalti.protocol.ExpireFileRequest
 	(*ClockBounds)(nil),                // 15: smalti.protocol.ClockBounds
 	(*PersistExpiryRequest)(nil),       // 16: smalti.protocol.PersistExpiryRequest
+	(*CommandGuard)(nil),               // 17: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_collection_proto_depIdxs = []int32{
-	1, // 0: smalti.protocol.Collection.named_tokens:type_name -> smalti.protocol.NamedToken
-	1, // 1: smalti.protocol.NamedTokenChange.created:type_name -> smalti.protocol.NamedToken
-	1, // 2: smalti.protocol.ListNamedTokensResponse.tokens:type_name -> smalti.protocol.NamedToken
-	2, // 3: smalti.protocol.ConfigureCollectionRequest.token_change:type_name -> smalti.protocol.NamedTokenChange
-	0, // 4: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
-	9, // 5: smalti.protocol.ListCollectionsResponse.collections:type_name -> smalti.protocol.CollectionStatus
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: smalti.protocol.Collection.named_tokens:type_name -> smalti.protocol.NamedToken
+	1,  // 1: smalti.protocol.NamedTokenChange.created:type_name -> smalti.protocol.NamedToken
+	17, // 2: smalti.protocol.NamedTokenChange.guard:type_name -> smalti.protocol.CommandGuard
+	1,  // 3: smalti.protocol.ListNamedTokensResponse.tokens:type_name -> smalti.protocol.NamedToken
+	2,  // 4: smalti.protocol.ConfigureCollectionRequest.token_change:type_name -> smalti.protocol.NamedTokenChange
+	17, // 5: smalti.protocol.ConfigureCollectionRequest.guard:type_name -> smalti.protocol.CommandGuard
+	0,  // 6: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
+	9,  // 7: smalti.protocol.ListCollectionsResponse.collections:type_name -> smalti.protocol.CollectionStatus
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_collection_proto_init() }
@@ -1240,6 +1261,7 @@ func file_internal_cluster_protocol_collection_proto_init() {
 	if File_internal_cluster_protocol_collection_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_guard_proto_init()
 	file_internal_cluster_protocol_collection_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_cluster_protocol_collection_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -108,7 +108,8 @@ type ConfigureImportsRequest struct {
 	// From cluster version 4 on.
 	IsSuspended *bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3,oneof" json:"is_suspended,omitempty"`
 	// With is_suspended: sets ImportSettings.suspends_cutovers.
-	SuspendsCutovers bool `protobuf:"varint,6,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
+	SuspendsCutovers bool          `protobuf:"varint,6,opt,name=suspends_cutovers,json=suspendsCutovers,proto3" json:"suspends_cutovers,omitempty"`
+	Guard            *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *ConfigureImportsRequest) GetSuspendsCutovers() bool {
 		return x.SuspendsCutovers
 	}
 	return false
+}
+
+func (x *ConfigureImportsRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 // LookupImportRequest is linearizable.
@@ -1010,7 +1018,7 @@ var File_internal_cluster_protocol_imports_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\"\xb9\x02\n" +
+	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a%internal/cluster/protocol/guard.proto\x1a,internal/cluster/protocol/import_state.proto\"\xee\x02\n" +
 	"\x17ConfigureImportsRequest\x12&\n" +
 	"\fend_reserved\x18\x01 \x01(\rH\x00R\vendReserved\x88\x01\x01\x12(\n" +
 	"\x10sets_old_masters\x18\x02 \x01(\bR\x0esetsOldMasters\x12\x1f\n" +
@@ -1019,7 +1027,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
 	"isFinished\x88\x01\x01\x12&\n" +
 	"\fis_suspended\x18\x05 \x01(\bH\x02R\visSuspended\x88\x01\x01\x12+\n" +
-	"\x11suspends_cutovers\x18\x06 \x01(\bR\x10suspendsCutoversB\x0f\n" +
+	"\x11suspends_cutovers\x18\x06 \x01(\bR\x10suspendsCutovers\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
 	"\f_is_finishedB\x0f\n" +
 	"\r_is_suspended\"\xb2\x02\n" +
@@ -1142,25 +1151,27 @@ var file_internal_cluster_protocol_imports_proto_goTypes = []any{
 	(*ListImportsResponse)(nil),     // 8: smalti.protocol.ListImportsResponse
 	(*ImportSummary)(nil),           // 9: smalti.protocol.ImportSummary
 	(*PersistImportRequest)(nil),    // 10: smalti.protocol.PersistImportRequest
-	(*ImportSettings)(nil),          // 11: smalti.protocol.ImportSettings
-	(*ImportState)(nil),             // 12: smalti.protocol.ImportState
-	(*ExpiryMark)(nil),              // 13: smalti.protocol.ExpiryMark
+	(*CommandGuard)(nil),            // 11: smalti.protocol.CommandGuard
+	(*ImportSettings)(nil),          // 12: smalti.protocol.ImportSettings
+	(*ImportState)(nil),             // 13: smalti.protocol.ImportState
+	(*ExpiryMark)(nil),              // 14: smalti.protocol.ExpiryMark
 }
 var file_internal_cluster_protocol_imports_proto_depIdxs = []int32{
-	11, // 0: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
-	12, // 1: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
-	4,  // 2: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
-	12, // 3: smalti.protocol.LookupImportResponse.archive:type_name -> smalti.protocol.ImportState
-	13, // 4: smalti.protocol.ImportPart.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	0,  // 5: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
-	12, // 6: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
-	11, // 7: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
-	9,  // 8: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 0: smalti.protocol.ConfigureImportsRequest.guard:type_name -> smalti.protocol.CommandGuard
+	12, // 1: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
+	13, // 2: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
+	4,  // 3: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
+	13, // 4: smalti.protocol.LookupImportResponse.archive:type_name -> smalti.protocol.ImportState
+	14, // 5: smalti.protocol.ImportPart.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	0,  // 6: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
+	13, // 7: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
+	12, // 8: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
+	9,  // 9: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_imports_proto_init() }
@@ -1169,6 +1180,7 @@ func file_internal_cluster_protocol_imports_proto_init() {
 		return
 	}
 	file_internal_cluster_protocol_collection_proto_init()
+	file_internal_cluster_protocol_guard_proto_init()
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_imports_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_cluster_protocol_imports_proto_msgTypes[1].OneofWrappers = []any{}

@@ -88,7 +88,8 @@ type MaintenanceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Selector *ServerSelector        `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
 	// 0 ends the maintenance.
-	DurationSeconds uint32 `protobuf:"varint,2,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	DurationSeconds uint32        `protobuf:"varint,2,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	Guard           *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -135,6 +136,13 @@ func (x *MaintenanceRequest) GetDurationSeconds() uint32 {
 		return x.DurationSeconds
 	}
 	return 0
+}
+
+func (x *MaintenanceRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 type SelectedServers struct {
@@ -185,14 +193,15 @@ var File_internal_cluster_protocol_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_maintenance_proto_rawDesc = "" +
 	"\n" +
-	"+internal/cluster/protocol/maintenance.proto\x12\x0fsmalti.protocol\"P\n" +
+	"+internal/cluster/protocol/maintenance.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"P\n" +
 	"\x0eServerSelector\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"|\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xb1\x01\n" +
 	"\x12MaintenanceRequest\x12;\n" +
 	"\bselector\x18\x01 \x01(\v2\x1f.smalti.protocol.ServerSelectorR\bselector\x12)\n" +
-	"\x10duration_seconds\x18\x02 \x01(\rR\x0fdurationSeconds\"/\n" +
+	"\x10duration_seconds\x18\x02 \x01(\rR\x0fdurationSeconds\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"/\n" +
 	"\x0fSelectedServers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddressesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
@@ -213,14 +222,16 @@ var file_internal_cluster_protocol_maintenance_proto_goTypes = []any{
 	(*ServerSelector)(nil),     // 0: smalti.protocol.ServerSelector
 	(*MaintenanceRequest)(nil), // 1: smalti.protocol.MaintenanceRequest
 	(*SelectedServers)(nil),    // 2: smalti.protocol.SelectedServers
+	(*CommandGuard)(nil),       // 3: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_maintenance_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.MaintenanceRequest.selector:type_name -> smalti.protocol.ServerSelector
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: smalti.protocol.MaintenanceRequest.guard:type_name -> smalti.protocol.CommandGuard
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_maintenance_proto_init() }
@@ -228,6 +239,7 @@ func file_internal_cluster_protocol_maintenance_proto_init() {
 	if File_internal_cluster_protocol_maintenance_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_guard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -3391,8 +3391,10 @@ type MembersResponse struct {
 	Members []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// As in SyncResponse. Releases before 0.3.0 omit it.
 	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For CommandGuard.base_revision, from this node's local state. It is 0 below cluster version 5.
+	CommandRevision uint64 `protobuf:"varint,3,opt,name=command_revision,json=commandRevision,proto3" json:"command_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MembersResponse) Reset() {
@@ -3435,6 +3437,13 @@ func (x *MembersResponse) GetMembers() []string {
 func (x *MembersResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *MembersResponse) GetCommandRevision() uint64 {
+	if x != nil {
+		return x.CommandRevision
 	}
 	return 0
 }
@@ -3768,10 +3777,11 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12#\n" +
 	"\rretained_keys\x18\x03 \x03(\rR\fretainedKeys\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"T\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x7f\n" +
 	"\x0fMembersResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\a\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10command_revision\x18\x03 \x01(\x04R\x0fcommandRevision\"\a\n" +
 	"\x05Empty*S\n" +
 	"\n" +
 	"DiskHealth\x12\x17\n" +

@@ -3231,6 +3231,11 @@ func (m *MembersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommandRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandRevision))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -4576,6 +4581,9 @@ func (m *MembersResponse) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.CommandRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12752,6 +12760,25 @@ func (m *MembersResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandRevision", wireType)
+			}
+			m.CommandRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21047,6 +21074,25 @@ func (m *MembersResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandRevision", wireType)
+			}
+			m.CommandRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

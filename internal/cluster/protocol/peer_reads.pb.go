@@ -344,7 +344,9 @@ type ServerAddresses struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Identifies the list. If a request of ListServerAddresses has the current one, the response has no addresses.
-	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Only in a request of ConfirmStopped.
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *ServerAddresses) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *ServerAddresses) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 type VolumeIDs struct {
@@ -487,7 +496,7 @@ var File_internal_cluster_protocol_peer_reads_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_peer_reads_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/protocol/peer_reads.proto\x12\x0fsmalti.protocol\"K\n" +
+	"*internal/cluster/protocol/peer_reads.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"K\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12)\n" +
@@ -505,10 +514,11 @@ const file_internal_cluster_protocol_peer_reads_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\rR\breplicas\x12)\n" +
 	"\x10set_fingerprints\x18\x03 \x03(\x06R\x0fsetFingerprints\".\n" +
 	"\x12CheckFilesResponse\x12\x18\n" +
-	"\areports\x18\x01 \x01(\fR\areports\"G\n" +
+	"\areports\x18\x01 \x01(\fR\areports\"|\n" +
 	"\x0fServerAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"%\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"%\n" +
 	"\tVolumeIDs\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\";\n" +
 	"\x16ConfirmStoppedResponse\x12!\n" +
@@ -537,14 +547,16 @@ var file_internal_cluster_protocol_peer_reads_proto_goTypes = []any{
 	(*ServerAddresses)(nil),        // 6: smalti.protocol.ServerAddresses
 	(*VolumeIDs)(nil),              // 7: smalti.protocol.VolumeIDs
 	(*ConfirmStoppedResponse)(nil), // 8: smalti.protocol.ConfirmStoppedResponse
+	(*CommandGuard)(nil),           // 9: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_peer_reads_proto_depIdxs = []int32{
 	3, // 0: smalti.protocol.DeleteResponse.refusals:type_name -> smalti.protocol.RefusedDelete
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9, // 1: smalti.protocol.ServerAddresses.guard:type_name -> smalti.protocol.CommandGuard
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_peer_reads_proto_init() }
@@ -552,6 +564,7 @@ func file_internal_cluster_protocol_peer_reads_proto_init() {
 	if File_internal_cluster_protocol_peer_reads_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_guard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -403,6 +403,7 @@ func (x *RemovedDisks) GetDisks() []*RemovedDisk {
 type ConfirmWipedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Disks         []uint64               `protobuf:"fixed64,1,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	Guard         *CommandGuard          `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,11 +445,18 @@ func (x *ConfirmWipedRequest) GetDisks() []uint64 {
 	return nil
 }
 
+func (x *ConfirmWipedRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_reclaim_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_reclaim_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/reclaim.proto\x12\x0fsmalti.protocol\"\x8c\x02\n" +
+	"'internal/cluster/protocol/reclaim.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\x8c\x02\n" +
 	"\rReclaimReport\x127\n" +
 	"\x18erased_before_unix_milli\x18\x01 \x01(\x03R\x15erasedBeforeUnixMilli\x127\n" +
 	"\x18tracked_since_unix_milli\x18\x02 \x01(\x03R\x15trackedSinceUnixMilli\x12\x1a\n" +
@@ -477,9 +485,10 @@ const file_internal_cluster_protocol_reclaim_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"B\n" +
 	"\fRemovedDisks\x122\n" +
-	"\x05disks\x18\x01 \x03(\v2\x1c.smalti.protocol.RemovedDiskR\x05disks\"+\n" +
+	"\x05disks\x18\x01 \x03(\v2\x1c.smalti.protocol.RemovedDiskR\x05disks\"`\n" +
 	"\x13ConfirmWipedRequest\x12\x14\n" +
-	"\x05disks\x18\x01 \x03(\x06R\x05disksB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x05disks\x18\x01 \x03(\x06R\x05disks\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_reclaim_proto_rawDescOnce sync.Once
@@ -501,16 +510,18 @@ var file_internal_cluster_protocol_reclaim_proto_goTypes = []any{
 	(*RemovedDisk)(nil),         // 3: smalti.protocol.RemovedDisk
 	(*RemovedDisks)(nil),        // 4: smalti.protocol.RemovedDisks
 	(*ConfirmWipedRequest)(nil), // 5: smalti.protocol.ConfirmWipedRequest
+	(*CommandGuard)(nil),        // 6: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_reclaim_proto_depIdxs = []int32{
 	1, // 0: smalti.protocol.ReclaimReport.requests:type_name -> smalti.protocol.ReclaimRequest
 	3, // 1: smalti.protocol.ReclaimStatus.removed_disks:type_name -> smalti.protocol.RemovedDisk
 	3, // 2: smalti.protocol.RemovedDisks.disks:type_name -> smalti.protocol.RemovedDisk
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: smalti.protocol.ConfirmWipedRequest.guard:type_name -> smalti.protocol.CommandGuard
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_reclaim_proto_init() }
@@ -518,6 +529,7 @@ func file_internal_cluster_protocol_reclaim_proto_init() {
 	if File_internal_cluster_protocol_reclaim_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_guard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

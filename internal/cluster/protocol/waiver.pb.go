@@ -85,7 +85,8 @@ type AcceptLossRequest struct {
 	Volumes     []uint32 `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
 	AfterVolume uint32   `protobuf:"varint,2,opt,name=after_volume,json=afterVolume,proto3" json:"after_volume,omitempty"`
 	// Without it, the call only returns the plan. With it, the call changes nothing if any volume is refused.
-	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed   bool          `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +140,13 @@ func (x *AcceptLossRequest) GetIsConfirmed() bool {
 		return x.IsConfirmed
 	}
 	return false
+}
+
+func (x *AcceptLossRequest) GetGuard() *CommandGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 type WaiverPlan struct {
@@ -303,11 +311,12 @@ var File_internal_cluster_protocol_waiver_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/protocol/waiver.proto\x12\x0fsmalti.protocol\"s\n" +
+	"&internal/cluster/protocol/waiver.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\xa8\x01\n" +
 	"\x11AcceptLossRequest\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
 	"\fafter_volume\x18\x02 \x01(\rR\vafterVolume\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"E\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x123\n" +
+	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"E\n" +
 	"\n" +
 	"WaiverPlan\x127\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeWaiverR\avolumes\"\x8e\x03\n" +
@@ -348,15 +357,17 @@ var file_internal_cluster_protocol_waiver_proto_goTypes = []any{
 	(*AcceptLossRequest)(nil), // 1: smalti.protocol.AcceptLossRequest
 	(*WaiverPlan)(nil),        // 2: smalti.protocol.WaiverPlan
 	(*VolumeWaiver)(nil),      // 3: smalti.protocol.VolumeWaiver
+	(*CommandGuard)(nil),      // 4: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_waiver_proto_depIdxs = []int32{
-	3, // 0: smalti.protocol.WaiverPlan.volumes:type_name -> smalti.protocol.VolumeWaiver
-	0, // 1: smalti.protocol.VolumeWaiver.action:type_name -> smalti.protocol.VolumeWaiver.Action
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: smalti.protocol.AcceptLossRequest.guard:type_name -> smalti.protocol.CommandGuard
+	3, // 1: smalti.protocol.WaiverPlan.volumes:type_name -> smalti.protocol.VolumeWaiver
+	0, // 2: smalti.protocol.VolumeWaiver.action:type_name -> smalti.protocol.VolumeWaiver.Action
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_waiver_proto_init() }
@@ -364,6 +375,7 @@ func file_internal_cluster_protocol_waiver_proto_init() {
 	if File_internal_cluster_protocol_waiver_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_guard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

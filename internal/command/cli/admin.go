@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
 
@@ -214,6 +215,11 @@ func (c *resumeCommand) Run(ctx context.Context, s *adminSession) error {
 }
 
 func (s *adminSession) setPaused(ctx context.Context, activity string, isPaused bool, confirmation string) error {
+	if activity == "encoding" {
+		if err := s.requireClusterVersion(ctx, version.Cluster4); err != nil {
+			return fmt.Errorf("pause or resume encoding: %w", err)
+		}
+	}
 	request := map[string]*protocol.PauseRequest{"compaction": {Compaction: &isPaused}, "repair": {Repair: &isPaused}, "encoding": {Encoding: &isPaused}}[activity]
 	if _, err := callProcedure(ctx, s.session, protocol.Pause, request); err != nil {
 		return err

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
@@ -25,6 +27,8 @@ type session struct {
 	dialer    rpc.Dialer
 	addresses []string
 	current   int
+	// commandRevision may be outdated.
+	commandRevision uint64
 }
 
 // openSession learns all metadata nodes from the ones that flags lists. The session ends with ctx.
@@ -42,6 +46,7 @@ func openSession(ctx context.Context, flags *config.Connection) (*session, error
 		return nil, err
 	}
 	s.addresses, s.current = append([]string{s.addresses[s.current]}, response.Members...), 0
+	s.commandRevision = response.CommandRevision
 	return s, nil
 }
 
@@ -73,12 +78,41 @@ func (s *session) tryNodes(ctx context.Context, attempt func(ctx context.Context
 	return failure
 }
 
+// requireClusterVersion must precede a request with a field that the nodes of an earlier release would ignore.
+func (s *session) requireClusterVersion(ctx context.Context, required version.Cluster) error {
+	return s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		// The version is a node's local view, so an empty, linearizable listing precedes it.
+		node := s.pool.Client(address)
+		if _, err := protocol.ListVolumeDetails.Call(ctx, node, &protocol.ListVolumeDetailsRequest{AfterVolume: math.MaxUint32}); err != nil {
+			return err
+		}
+		members, err := protocol.Members.Call(ctx, node, new(protocol.Empty))
+		if err == nil && version.DecodeCluster(members.ClusterVersion) < required {
+			return rpc.Errorf(rpc.Conflict, `the operation needs cluster version %d; run "smalti admin finalize" first`, required)
+		}
+		return err
+	})
+}
+
+// callProcedure repeats request at one node after another. A command takes effect at most once.
 func callProcedure[Request, Response any](
 	ctx context.Context, s *session, procedure rpc.Procedure[Request, Response], request *Request,
 ) (response *Response, err error) {
-	err = s.tryNodes(ctx, func(ctx context.Context, address string) error {
+	send := func(ctx context.Context, address string) (err error) {
 		response, err = procedure.Call(ctx, s.pool.Client(address), request)
 		return err
+	}
+	command, isCommand := any(request).(protocol.GuardedRequest)
+	if !isCommand || protocol.IsDryRun(request) {
+		err = s.tryNodes(ctx, send)
+		return response, err
+	}
+	err = protocol.CallGuarded(ctx, command, s.commandRevision, func() error {
+		return s.tryNodes(ctx, func(ctx context.Context, address string) error {
+			err := send(ctx, address)
+			command.GetGuard().IsRepetition = true
+			return err
+		})
 	})
 	return response, err
 }

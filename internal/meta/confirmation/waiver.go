@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -44,7 +45,7 @@ func (s *Service) AcceptLoss(ctx context.Context, request *protocol.AcceptLossRe
 	}
 	// A drop follows the finality of a seal, and any change may lose a race against the controllers.
 	for ; len(changes) > 0; _, changes = s.planWaivers(request.Volumes) {
-		if _, err := s.config.Log.Propose(ctx, metadata.NewProposal(&metadata.ChangeVolumes{Changes: changes})); err != nil {
+		if _, err := commandguard.ProposeStep(ctx, s.config.Log, metadata.NewProposal(&metadata.ChangeVolumes{Changes: changes})); err != nil {
 			return nil, err
 		}
 		if !async.Sleep(ctx, confirmationPollInterval) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -26,23 +27,23 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 	protocol.ListVolumeDetails.Handle(server, c.listVolumeDetails)
 	protocol.ListCollections.Handle(server, c.listCollections)
 	protocol.ListFiles.Handle(server, c.listFiles)
-	protocol.MoveReplica.Handle(server, c.moveReplica)
-	protocol.DrainServer.Handle(server, c.drainServer)
-	protocol.RemoveServer.Handle(server, c.removeServer)
-	protocol.ConfirmWiped.Handle(server, c.confirmWiped)
-	protocol.Rebalance.Handle(server, c.rebalance)
+	commandguard.Handle(c.config.Commands, server, protocol.MoveReplica, c.moveReplica)
+	commandguard.Handle(c.config.Commands, server, protocol.DrainServer, c.drainServer)
+	commandguard.Handle(c.config.Commands, server, protocol.RemoveServer, c.removeServer)
+	commandguard.Handle(c.config.Commands, server, protocol.ConfirmWiped, c.confirmWiped)
+	commandguard.Handle(c.config.Commands, server, protocol.Rebalance, c.rebalance)
 	protocol.SealVolume.Handle(server, c.sealVolume)
 	protocol.Compact.Handle(server, c.compact)
 	protocol.EncodeVolumes.Handle(server, c.encodeVolumes)
-	protocol.Pause.Handle(server, c.pause)
+	commandguard.Handle(c.config.Commands, server, protocol.Pause, c.pause)
 	protocol.CheckStop.Handle(server, c.checkStop)
-	protocol.SetMaintenance.Handle(server, c.setMaintenance)
+	commandguard.Handle(c.config.Commands, server, protocol.SetMaintenance, c.setMaintenance)
 }
 
 func (c *Controller) moveReplica(ctx context.Context, request *protocol.MoveReplicaRequest) (*protocol.Plan, error) {
-	var plan *protocol.Plan
-	err := c.changeVolume(ctx, request.Volume, false, func(status metadata.VolumeStatus) ([]*metadata.VolumeChange, error) {
-		plan = new(protocol.Plan)
+	plan := new(protocol.Plan)
+	err := c.changeVolume(commandguard.WithResponse(ctx, plan), request.Volume, false, func(status metadata.VolumeStatus) ([]*metadata.VolumeChange, error) {
+		plan.Reset()
 		source, targetServer, err := c.findMoveEndpoints(status, request)
 		if err != nil {
 			return nil, err
@@ -114,7 +115,7 @@ func (c *Controller) drainServer(ctx context.Context, request *protocol.DrainSer
 		return nil, rpc.Errorf(rpc.Conflict, "the drain of %s has no target and was not started: uploads stop once %w; add a server first",
 			server.Location.Address, scheduler.ErrTooFewDomains)
 	}
-	return plan, c.configure(ctx, command)
+	return plan, c.configure(commandguard.WithResponse(ctx, plan), command)
 }
 
 func (c *Controller) wouldDrainStopUploads(server uint32, disk uint64) bool {
@@ -131,7 +132,9 @@ func (c *Controller) removeServer(ctx context.Context, request *protocol.RemoveS
 		return nil, err
 	}
 	server, err := c.findServer(request.Server)
-	if err != nil {
+	if err != nil && c.state.HasRemovedServer(request.Server) {
+		return new(protocol.Empty), nil // A new run of a command whose reply was lost must succeed too.
+	} else if err != nil {
 		return nil, err
 	}
 	// Of several servers that have used an address, only one that has stopped can be meant.
@@ -146,7 +149,7 @@ func (c *Controller) removeServer(ctx context.Context, request *protocol.RemoveS
 	if c.health.isReachable(server.ID) {
 		return nil, rpc.Errorf(rpc.Conflict, "server %s is still running; drain it and stop it first", server.Location.Address)
 	}
-	return new(protocol.Empty), c.configure(ctx, &metadata.ConfigureServer{Action: metadata.ConfigureServer_REMOVE, Server: server.ID})
+	return c.configureWithoutResponse(ctx, &metadata.ConfigureServer{Action: metadata.ConfigureServer_REMOVE, Server: server.ID})
 }
 
 func (c *Controller) rebalance(ctx context.Context, request *protocol.RebalanceRequest) (*protocol.Plan, error) {
@@ -169,7 +172,7 @@ func (c *Controller) rebalance(ctx context.Context, request *protocol.RebalanceR
 	if request.DryRun {
 		return plan, nil
 	}
-	return plan, c.configure(ctx, &metadata.ConfigureCluster{Rebalancing: new(!request.Cancel)})
+	return plan, c.configure(commandguard.WithResponse(ctx, plan), &metadata.ConfigureCluster{Rebalancing: new(!request.Cancel)})
 }
 
 func (c *Controller) sealVolume(ctx context.Context, request *protocol.SealVolumeRequest) (*protocol.Empty, error) {
@@ -197,7 +200,7 @@ func (c *Controller) pause(ctx context.Context, request *protocol.PauseRequest) 
 			return nil, rpc.Errorf(rpc.Conflict, "pause or resume encoding: %w", err)
 		}
 	}
-	return new(protocol.Empty), c.configure(ctx, &metadata.ConfigureCluster{CompactionPaused: request.Compaction, RepairPaused: request.Repair, EncodingPaused: request.Encoding})
+	return c.configureWithoutResponse(ctx, &metadata.ConfigureCluster{CompactionPaused: request.Compaction, RepairPaused: request.Repair, EncodingPaused: request.Encoding})
 }
 
 // changeVolume proposes the changes that plan returns for the current state of a
@@ -229,11 +232,17 @@ func (c *Controller) changeVolume(ctx context.Context, id uint32, awaitFinality 
 
 // configure proposes a command whose result is nil or an error.
 func (c *Controller) configure(ctx context.Context, command metadata.Body) error {
-	result, err := c.log.Propose(ctx, metadata.NewProposal(command))
+	result, err := commandguard.Propose(ctx, c.log, metadata.NewProposal(command))
 	if err == nil {
 		err, _ = result.Value.(error)
 	}
 	return classifyError(err)
+}
+
+// configureWithoutResponse is configure for a procedure whose response is empty.
+func (c *Controller) configureWithoutResponse(ctx context.Context, command metadata.Body) (*protocol.Empty, error) {
+	response := new(protocol.Empty)
+	return response, c.configure(commandguard.WithResponse(ctx, response), command)
 }
 
 // catchUp waits until the local state has every command that was acknowledged before the call.

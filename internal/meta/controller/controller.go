@@ -24,6 +24,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/clock"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/process/node"
@@ -49,6 +50,8 @@ const (
 type Config struct {
 	NodeIndex, NodeCount int
 	Policy               scheduler.Config
+	// Commands, unless nil, makes each of an operator's commands take effect once.
+	Commands *commandguard.Service
 	// ListRequestedRacks, unless nil, returns the racks that this node's assigns have named recently.
 	ListRequestedRacks func() []string
 	// ListClassDemands, unless nil, returns the classes that are in use.
@@ -381,7 +384,7 @@ func (c *Controller) proposeChanges(ctx context.Context, command *metadata.Chang
 	}
 	proposal := metadata.NewProposal(command)
 	proposal.Background, proposal.AwaitFinality = true, awaitFinality
-	result, err := c.log.Propose(ctx, proposal)
+	result, err := commandguard.Propose(ctx, c.log, proposal)
 	if err != nil {
 		return slices.Repeat([]error{err}, len(changes))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -122,7 +123,8 @@ func (c *Controller) setMaintenance(ctx context.Context, request *protocol.Maint
 		}
 		command.TimeUnix = bounds.Earliest.Add(time.Second).Unix() + int64(request.DurationSeconds)
 	}
-	return c.describeSelection(ids), c.configure(ctx, command)
+	selected := c.describeSelection(ids)
+	return selected, c.configure(commandguard.WithResponse(ctx, selected), command)
 }
 
 func (c *Controller) hasUploadQuorumOutsideMaintenance() bool {

@@ -190,5 +190,5 @@ func (c *Controller) confirmWiped(ctx context.Context, request *protocol.Confirm
 	if len(command.SilentDisks) == 0 {
 		return new(protocol.Empty), nil
 	}
-	return new(protocol.Empty), c.configure(ctx, command)
+	return c.configureWithoutResponse(ctx, command)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -42,7 +43,7 @@ func (s *Service) serveConfigureImports(ctx context.Context, request *protocol.C
 		}
 	}
 	command := &metadata.ConfigureImports{Request: request, BaseRevision: uint64(s.config.Log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery}
-	result, err := s.config.Log.Propose(ctx, metadata.NewProposal(command))
+	result, err := commandguard.Propose(ctx, s.config.Log, metadata.NewProposal(command))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -27,6 +28,7 @@ type Config struct {
 	State        *metadata.State
 	Log          *replog.Log
 	Confirmation *confirmation.Service
+	Commands     *commandguard.Service
 	Peers        *rpc.Pool
 	IsReachable  func(server uint32) bool
 	// StartRead and CatchUp fail while the node serves no client. CatchUp is StartRead and Read.WaitForAll.
@@ -55,7 +57,7 @@ func New(config Config) *Service { return &Service{config: config} }
 
 // RegisterProcedures registers those of the importer, and of the commands that configure imports.
 func (s *Service) RegisterProcedures(server *rpc.Server) {
-	protocol.ConfigureImports.Handle(server, s.serveConfigureImports)
+	commandguard.Handle(s.config.Commands, server, protocol.ConfigureImports, s.serveConfigureImports)
 	protocol.LookupImport.Handle(server, s.serveLookupImport)
 	protocol.ChangeImport.Handle(server, s.serveChangeImport)
 	protocol.ListImports.Handle(server, s.serveListImports)

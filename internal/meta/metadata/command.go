@@ -143,6 +143,7 @@ const (
 	changeImportField        = 12
 	configureCollectionField = 50
 	changeRestoreField       = 91
+	guardedCommandField      = 100
 )
 
 // AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set, an import or a collection,
@@ -160,6 +161,8 @@ func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 				keys = append(keys, DiskConflictKey(offer.Disk))
 			}
 		}
+	case guardedCommandField:
+		keys = s.AppendConflictKeys(keys, s.decode(encoded).GetGuardedCommand().GetCommand())
 	case configureImportsField:
 		keys = append(keys, ImportSettingsConflictKey)
 	case changeRestoreField:

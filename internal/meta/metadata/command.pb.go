@@ -337,6 +337,7 @@ type Command struct {
 	//	*Command_ChangeGroups
 	//	*Command_RecordBackup
 	//	*Command_ChangeRestore
+	//	*Command_GuardedCommand
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -568,6 +569,15 @@ func (x *Command) GetChangeRestore() *ChangeRestore {
 	return nil
 }
 
+func (x *Command) GetGuardedCommand() *GuardedCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GuardedCommand); ok {
+			return x.GuardedCommand
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -658,6 +668,10 @@ type Command_ChangeRestore struct {
 	ChangeRestore *ChangeRestore `protobuf:"bytes,91,opt,name=change_restore,json=changeRestore,proto3,oneof"`
 }
 
+type Command_GuardedCommand struct {
+	GuardedCommand *GuardedCommand `protobuf:"bytes,100,opt,name=guarded_command,json=guardedCommand,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -699,6 +713,8 @@ func (*Command_ChangeGroups) isCommand_Kind() {}
 func (*Command_RecordBackup) isCommand_Kind() {}
 
 func (*Command_ChangeRestore) isCommand_Kind() {}
+
+func (*Command_GuardedCommand) isCommand_Kind() {}
 
 // SettleMembership clears the former addresses of the volumes whose last change of membership
 // is final at one of those addresses. Its result is the number of those volumes, as an int.
@@ -2694,7 +2710,7 @@ var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\x94\f\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\x1a$internal/meta/metadata/guarded.proto\"\xe0\f\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -2720,7 +2736,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rfinish_stripe\x18F \x01(\v2\x1d.smalti.metadata.FinishStripeH\x00R\ffinishStripe\x12D\n" +
 	"\rchange_groups\x18G \x01(\v2\x1d.smalti.metadata.ChangeGroupsH\x00R\fchangeGroups\x12D\n" +
 	"\rrecord_backup\x18Z \x01(\v2\x1d.smalti.metadata.RecordBackupH\x00R\frecordBackup\x12G\n" +
-	"\x0echange_restore\x18[ \x01(\v2\x1e.smalti.metadata.ChangeRestoreH\x00R\rchangeRestoreB\x06\n" +
+	"\x0echange_restore\x18[ \x01(\v2\x1e.smalti.metadata.ChangeRestoreH\x00R\rchangeRestore\x12J\n" +
+	"\x0fguarded_command\x18d \x01(\v2\x1f.smalti.metadata.GuardedCommandH\x00R\x0eguardedCommandB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x10SettleMembership\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.metadata.ServerCursorR\aservers\"@\n" +
@@ -2963,16 +2980,17 @@ var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(*FinishStripe)(nil),                        // 32: smalti.metadata.FinishStripe
 	(*ChangeGroups)(nil),                        // 33: smalti.metadata.ChangeGroups
 	(*GroupChange)(nil),                         // 34: smalti.metadata.GroupChange
-	(*protocol.HeldKeys)(nil),                   // 35: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 36: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 37: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 38: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 39: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 40: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 41: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 42: smalti.protocol.ChangeImportRequest
-	(*protocol.BackupRecord)(nil),               // 43: smalti.protocol.BackupRecord
-	(*protocol.ChangeRestoreRequest)(nil),       // 44: smalti.protocol.ChangeRestoreRequest
+	(*GuardedCommand)(nil),                      // 35: smalti.metadata.GuardedCommand
+	(*protocol.HeldKeys)(nil),                   // 36: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 37: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 38: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 39: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 40: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 41: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 42: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 43: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 44: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 45: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	7,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -2996,39 +3014,40 @@ var file_internal_meta_metadata_command_proto_depIdxs = []int32{
 	33, // 18: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
 	27, // 19: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
 	28, // 20: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
-	6,  // 21: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
-	35, // 22: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	10, // 23: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	36, // 24: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	37, // 25: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 26: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	14, // 27: smalti.metadata.ConfigureServer.silent_disks:type_name -> smalti.metadata.SilentDiskChange
-	16, // 28: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	17, // 29: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	38, // 30: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	19, // 31: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	21, // 32: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 33: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	17, // 34: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	39, // 35: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	31, // 36: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
-	40, // 37: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	41, // 38: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	42, // 39: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	16, // 40: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	43, // 41: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
-	44, // 42: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
-	16, // 43: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
-	2,  // 44: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	17, // 45: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
-	34, // 46: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
-	3,  // 47: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
-	17, // 48: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	35, // 21: smalti.metadata.Command.guarded_command:type_name -> smalti.metadata.GuardedCommand
+	6,  // 22: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
+	36, // 23: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	10, // 24: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	37, // 25: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	38, // 26: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 27: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	14, // 28: smalti.metadata.ConfigureServer.silent_disks:type_name -> smalti.metadata.SilentDiskChange
+	16, // 29: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	17, // 30: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	39, // 31: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	19, // 32: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	21, // 33: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 34: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	17, // 35: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	40, // 36: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	31, // 37: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
+	41, // 38: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	42, // 39: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	43, // 40: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	16, // 41: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	44, // 42: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	45, // 43: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	16, // 44: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 45: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	17, // 46: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
+	34, // 47: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
+	3,  // 48: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
+	17, // 49: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -3036,6 +3055,7 @@ func file_internal_meta_metadata_command_proto_init() {
 	if File_internal_meta_metadata_command_proto != nil {
 		return
 	}
+	file_internal_meta_metadata_guarded_proto_init()
 	file_internal_meta_metadata_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_CommitFiles)(nil),
 		(*Command_DeleteFiles)(nil),
@@ -3058,6 +3078,7 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ChangeGroups)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ChangeRestore)(nil),
+		(*Command_GuardedCommand)(nil),
 	}
 	file_internal_meta_metadata_command_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_meta_metadata_command_proto_msgTypes[18].OneofWrappers = []any{}

@@ -109,6 +109,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.loss.Store(record.Loss)
 	r.groups.lastID = max(r.groups.lastID, record.LastGroup)
 	r.backup.Store(record.Backup)
+	r.commands.Store(record.Commands)
 	r.collections.Store((*collection.Set)(nil).Merge(record.Collections...))
 	r.migration.Store(int32(record.Migration))
 	r.lastRestart.Store(record.LastRestart)

@@ -123,6 +123,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
 		Collections: c.collections.Load().List(), LastGroup: c.groups.lastID, EncodingPaused: settings.EncodingPaused, Backup: c.backup.Load(),
+		Commands: c.commands.Load(),
 	}
 }
 

@@ -217,8 +217,10 @@ type ClusterRecord struct {
 	// These two are set from cluster version 4 on.
 	LastGroup      uint32 `protobuf:"varint,70,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	EncodingPaused bool   `protobuf:"varint,71,opt,name=encoding_paused,json=encodingPaused,proto3" json:"encoding_paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5 on.
+	Commands      *CommandHistory `protobuf:"bytes,100,opt,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -375,6 +377,13 @@ func (x *ClusterRecord) GetEncodingPaused() bool {
 		return x.EncodingPaused
 	}
 	return false
+}
+
+func (x *ClusterRecord) GetCommands() *CommandHistory {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
 }
 
 // AbsentPartsRecord is from a rebuild by release 0.3.0.
@@ -2167,7 +2176,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\"\xa9\a\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\x1a$internal/meta/metadata/guarded.proto\"\xe6\a\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -2189,7 +2198,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x06backup\x18Z \x01(\v2\x1d.smalti.protocol.BackupRecordR\x06backup\x12\x1d\n" +
 	"\n" +
 	"last_group\x18F \x01(\rR\tlastGroup\x12'\n" +
-	"\x0fencoding_paused\x18G \x01(\bR\x0eencodingPausedJ\x04\b\x10\x10\x11\"O\n" +
+	"\x0fencoding_paused\x18G \x01(\bR\x0eencodingPaused\x12;\n" +
+	"\bcommands\x18d \x01(\v2\x1f.smalti.metadata.CommandHistoryR\bcommandsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
@@ -2424,14 +2434,15 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*protocol.ImportSettings)(nil),   // 24: smalti.protocol.ImportSettings
 	(*protocol.Collection)(nil),       // 25: smalti.protocol.Collection
 	(*protocol.BackupRecord)(nil),     // 26: smalti.protocol.BackupRecord
-	(*protocol.ListedServer)(nil),     // 27: smalti.protocol.ListedServer
-	(*protocol.HeartbeatRequest)(nil), // 28: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 29: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 30: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 31: smalti.protocol.ImportState
-	(*protocol.VolumeClass)(nil),      // 32: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),       // 33: smalti.protocol.ExpiryMark
-	(*protocol.Membership)(nil),       // 34: smalti.protocol.Membership
+	(*CommandHistory)(nil),            // 27: smalti.metadata.CommandHistory
+	(*protocol.ListedServer)(nil),     // 28: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 29: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 30: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 31: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 32: smalti.protocol.ImportState
+	(*protocol.VolumeClass)(nil),      // 33: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),       // 34: smalti.protocol.ExpiryMark
+	(*protocol.Membership)(nil),       // 35: smalti.protocol.Membership
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -2443,32 +2454,33 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
 	25, // 7: smalti.metadata.ClusterRecord.collections:type_name -> smalti.protocol.Collection
 	26, // 8: smalti.metadata.ClusterRecord.backup:type_name -> smalti.protocol.BackupRecord
-	27, // 9: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
-	2,  // 10: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	10, // 11: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	28, // 12: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	12, // 13: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	11, // 14: smalti.metadata.OrderedServerRecord.silent_disks:type_name -> smalti.metadata.SilentDiskRecord
-	1,  // 15: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	16, // 16: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	20, // 17: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	19, // 18: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	29, // 19: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	30, // 20: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	18, // 21: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	31, // 22: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	17, // 23: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
-	32, // 24: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
-	33, // 25: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	34, // 26: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
-	21, // 27: smalti.metadata.OrderedVolumeRecord.stripe:type_name -> smalti.metadata.StripeRecord
-	21, // 28: smalti.metadata.OrderedVolumeRecord.pending_stripe:type_name -> smalti.metadata.StripeRecord
-	23, // 29: smalti.metadata.GroupRecord.members:type_name -> smalti.metadata.ShardMemberRecord
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 9: smalti.metadata.ClusterRecord.commands:type_name -> smalti.metadata.CommandHistory
+	28, // 10: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	2,  // 11: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	10, // 12: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	29, // 13: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	12, // 14: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	11, // 15: smalti.metadata.OrderedServerRecord.silent_disks:type_name -> smalti.metadata.SilentDiskRecord
+	1,  // 16: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	16, // 17: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	20, // 18: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	19, // 19: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	30, // 20: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	31, // 21: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	18, // 22: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	32, // 23: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	17, // 24: smalti.metadata.OrderedVolumeRecord.retained_keys:type_name -> smalti.metadata.RetainedKeysRecord
+	33, // 25: smalti.metadata.OrderedVolumeRecord.class:type_name -> smalti.protocol.VolumeClass
+	34, // 26: smalti.metadata.OrderedVolumeRecord.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	35, // 27: smalti.metadata.OrderedVolumeRecord.membership:type_name -> smalti.protocol.Membership
+	21, // 28: smalti.metadata.OrderedVolumeRecord.stripe:type_name -> smalti.metadata.StripeRecord
+	21, // 29: smalti.metadata.OrderedVolumeRecord.pending_stripe:type_name -> smalti.metadata.StripeRecord
+	23, // 30: smalti.metadata.GroupRecord.members:type_name -> smalti.metadata.ShardMemberRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -2476,6 +2488,7 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 	if File_internal_meta_metadata_snapshot_proto != nil {
 		return
 	}
+	file_internal_meta_metadata_guarded_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

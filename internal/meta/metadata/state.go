@@ -65,6 +65,7 @@ type contents struct {
 	lastRestart      atomic.Pointer[RestartRecord]
 	loss             atomic.Pointer[LossRecord]
 	backup           atomic.Pointer[protocol.BackupRecord]
+	commands         atomic.Pointer[CommandHistory]
 
 	volumeIndexes
 	groups groupIndex
@@ -185,6 +186,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_SettleMembership:
 		return apply.settleMembership(kind.SettleMembership)
+	case *Command_GuardedCommand:
+		return apply.applyGuarded(kind.GuardedCommand)
 	case *Command_RecordRestart:
 		apply.recordRestart(kind.RecordRestart)
 		apply.requireConfirmations(kind.RecordRestart)

@@ -98,6 +98,9 @@ func newPeerDialer(t *testing.T) rpc.Dialer {
 	protocol.PersistAllTombstones.Handle(procedures, func(context.Context, *protocol.GetFileStatesRequest) (*protocol.Empty, error) {
 		return new(protocol.Empty), nil
 	})
+	protocol.PersistCatalogs.Handle(procedures, func(context.Context, *protocol.PersistCatalogsRequest) (*protocol.Empty, error) {
+		return new(protocol.Empty), nil
+	})
 	// A stall of the nodes can count as a restart of the majority, after which each volume needs confirmations.
 	protocol.ConfirmReplica.Handle(procedures, func(context.Context, *protocol.ConfirmRequest) (*protocol.ConfirmResponse, error) {
 		return new(protocol.ConfirmResponse), nil

@@ -10,18 +10,19 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/controller"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 func (s *Server) registerCollectionProcedures(server *rpc.Server) {
-	protocol.ConfigureCollection.Handle(server, s.serveConfigureCollection)
+	commandguard.Handle(s.commands, server, protocol.ConfigureCollection, s.serveConfigureCollection)
 	protocol.GetCollection.Handle(server, s.serveGetCollection)
 	protocol.IssueReadToken.Handle(server, s.serveIssueReadToken)
 	protocol.ExpireFile.Handle(server, s.serveExpireFile)
 	protocol.ListNamedTokens.Handle(server, s.serveListNamedTokens)
-	protocol.ChangeNamedTokens.Handle(server, s.serveChangeNamedTokens)
+	commandguard.Handle(s.commands, server, protocol.ChangeNamedTokens, s.serveChangeNamedTokens)
 }
 
 func (s *Server) serveConfigureCollection(ctx context.Context, request *protocol.ConfigureCollectionRequest) (*protocol.Collection, error) {
@@ -64,7 +65,7 @@ func (s *Server) configureCollection(ctx context.Context, request *protocol.Conf
 		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	command := &metadata.ConfigureCollection{Request: request, BaseRevision: uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery}
-	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	result, err := commandguard.Propose(ctx, s.log, metadata.NewProposal(command))
 	if refusal, isRefused := result.Value.(error); isRefused {
 		return rpc.Errorf(rpc.InvalidArgument, "%w", refusal)
 	}

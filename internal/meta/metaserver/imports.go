@@ -12,7 +12,7 @@ func (s *Server) newImportService() *imports.Service {
 	return imports.New(imports.Config{
 		State: s.state, Log: s.log, Confirmation: s.confirmation, Peers: s.environment.Peers, IsReachable: s.liveness.IsReachable,
 		CatchUp: s.catchUpConfirmed, PlanPart: s.controller.PlanPart, PrepareClass: s.prepareImportClass,
-		IssueUploadToken: s.environment.Auth.IssueUploadToken, PersistSettings: s.persistSettings,
+		Commands: s.commands, IssueUploadToken: s.environment.Auth.IssueUploadToken, PersistSettings: s.persistSettings,
 		StartRead: func(ctx context.Context) (imports.Read, error) {
 			read, err := s.runClientRound(ctx)
 			return importRead{read}, err

@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -19,7 +20,7 @@ const maxSettlementAttempts, settlementRetryDelay = 20, 100 * time.Millisecond
 
 func (s *Server) registerPeerReadProcedures(server *rpc.Server) {
 	protocol.ListServerAddresses.Handle(server, s.serveListServerAddresses)
-	protocol.ConfirmStopped.Handle(server, s.serveConfirmStopped)
+	commandguard.Handle(s.commands, server, protocol.ConfirmStopped, s.serveConfirmStopped)
 }
 
 // startSettling proposes the settlement of the volumes that wait for one of the senders of calls. It does not
@@ -106,7 +107,7 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 		case attempt == maxSettlementAttempts || attempt > 0 && !async.Sleep(ctx, settlementRetryDelay):
 			return nil, rpc.Errorf(rpc.Unavailable, "the replicas of some volumes that wait for %s are still changing; repeat the command", command.Servers[0].Address)
 		}
-		result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+		result, err := commandguard.ProposeStep(ctx, s.log, metadata.NewProposal(command))
 		if err != nil {
 			return nil, err
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/clock"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 	"github.com/mosaic-lens/smalti/internal/meta/controller"
 	"github.com/mosaic-lens/smalti/internal/meta/imports"
@@ -50,6 +51,7 @@ type Server struct {
 	recovery     *recovery.Service
 	confirmation *confirmation.Service
 	imports      *imports.Service
+	commands     *commandguard.Service
 
 	heartbeats    *heartbeatQueue
 	isSettling    atomic.Bool
@@ -89,6 +91,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		State: s.state, Log: s.log, RecentSeals: recentSeals, Peers: environment.Peers, IsReachable: s.liveness.IsReachable,
 		CatchUp: s.catchUp, Logger: environment.Logger, Metrics: environment.Metrics,
 	})
+	s.commands = &commandguard.Service{
+		State: s.state, Log: confirmation.ConfirmedLog{Log: s.log}, CatchUp: s.catchUp,
+		GetRecoveryCount: func() uint32 { return s.log.History().GetPosition().GetRecoveryCount() },
+	}
 	s.recovery = recovery.NewService(s.state, s.log, environment)
 	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, time.Now)
 	s.keys = keypool.NewSet(keypool.Config{
@@ -103,7 +109,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
-		IsIsolated:         s.liveness.IsIsolated,
+		IsIsolated: s.liveness.IsIsolated, Commands: s.commands,
 		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed, ListClassDemands: s.keys.ListClassDemands, ReadClock: s.clock.ReadBounds,
 	}
 	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
@@ -130,7 +136,7 @@ func (s *Server) registerProcedures() {
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, requireMigratedInline(s, s.serveLookup))
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
-	protocol.AcceptLoss.Handle(server, s.confirmation.AcceptLoss)
+	commandguard.Handle(s.commands, server, protocol.AcceptLoss, s.confirmation.AcceptLoss)
 	protocol.ClearVoter.Handle(server, requireHistory(s, s.confirmation.ClearVoter))
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
@@ -219,7 +225,9 @@ func (s *Server) serveReportDelay(request *protocol.ReportDelayRequest, responde
 }
 
 func (s *Server) serveMembers(context.Context, *protocol.Empty) (*protocol.MembersResponse, error) {
-	return &protocol.MembersResponse{Members: s.listMembers(), ClusterVersion: uint32(s.state.ClusterVersion())}, nil
+	return &protocol.MembersResponse{
+		Members: s.listMembers(), ClusterVersion: uint32(s.state.ClusterVersion()), CommandRevision: s.commands.GetRevision(),
+	}, nil
 }
 
 func (s *Server) listMembers() []string {

@@ -24,8 +24,11 @@ func (s *Session) GetImportSettings() *protocol.ImportSettings {
 
 // SuspendImport suspends the import of the cluster. It tries each metadata node once.
 func (s *Session) SuspendImport(ctx context.Context, suspendsCutovers bool) error {
-	_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, &protocol.ConfigureImportsRequest{IsSuspended: new(true), SuspendsCutovers: suspendsCutovers})
-	return err
+	request := &protocol.ConfigureImportsRequest{IsSuspended: new(true), SuspendsCutovers: suspendsCutovers}
+	return protocol.CallGuardedAny(ctx, s.metadata.group, request, func() error {
+		_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, request)
+		return err
+	})
 }
 
 // MayRefuseCutovers reports whether a lookup may refuse a volume whose map this server has cached.
