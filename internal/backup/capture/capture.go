@@ -23,20 +23,30 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/target"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
+
+// fullCleanupInterval bounds the life of the objects that no manifest and no run names: a run that others have overtaken
+// leaves some if it is killed before its next progress.
+const fullCleanupInterval = 30 * 24 * time.Hour
 
 // Config describes a backup.
 type Config struct {
 	Cluster *client.Client
 	Target  target.Target
 	Key     [repository.KeySize]byte
+	// Location names Target in the cluster's list of targets. It is empty for a target that does not outlast the process.
+	Location string
+	// IsNewTarget permits a first backup at a Location that has had one, or may have.
+	IsNewTarget bool
 	// Volumes is this host's range. Of the fields from Retention to ConfirmsErasure, only the coordinator's count.
 	Volumes *protocol.VolumeIDRange
 	// Retention is the least time for which a deleted file stays.
 	Retention time.Duration
 	// MassDeletePercent is the share of a collection above which the deletes of one retention period suspend erasure.
 	MassDeletePercent float64
-	// ConfirmsErasure ends the suspension that the previous backup has reported.
+	// ConfirmsErasure ends those causes of a suspension that the previous backup has reported.
 	ConfirmsErasure bool
 	// RepairedVolumes have their objects read back, and the damaged ones replaced. 0 stands for the name index.
 	RepairedVolumes []uint32
@@ -58,9 +68,12 @@ type backup struct {
 	generation uint64
 	// start is from before all other reads of the cluster.
 	start *protocol.ClusterDescription
+	// confirmed has the causes of the previous manifest that this backup ends. Only the coordinator sets it.
+	confirmed refusal
 }
 
-// Run returns the manifest of the new generation, once that is complete.
+// Run returns the manifest of the new generation, once that is committed. It also returns an error if the manifest has an
+// Omission, or a step after the commit has failed.
 func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	config.Cluster = config.Cluster.WithScanReads()
 	b := &backup{Config: config}
@@ -68,14 +81,18 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	if b.start, err = b.describeCluster(ctx, nil); err != nil {
 		return nil, err
 	}
-	if b.repository, err = repository.OpenOrCreate(ctx, b.Target, b.Key, b.start.Position.GetIncarnation()); err != nil {
+	if b.repository, err = b.openRepository(ctx); err != nil {
 		return nil, err
 	}
 	if b.previous, err = b.repository.ReadLastManifest(ctx); err != nil && !errors.Is(err, repository.ErrNoBackup) {
 		return nil, err
 	}
 	if b.generation = b.previous.GetGeneration() + 1; b.Volumes.First > 1 {
-		return b.follow(ctx)
+		manifest, err := b.follow(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return manifest, checkComplete(manifest)
 	}
 	if b.previous != nil {
 		if err := b.repository.CleanUp(ctx, b.previous); err != nil {
@@ -86,20 +103,24 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = clusterclient.Call(ctx, b.Cluster, protocol.RecordBackup, &protocol.BackupRecord{VolumeCeiling: manifest.VolumeCeiling, StartTimeUnix: manifest.StartTimeMs / 1000})
-	if err := cmp.Or(err, b.repository.CleanUp(ctx, manifest)); err != nil {
-		return nil, fmt.Errorf("backup %d is complete, but the next one has to finish its last steps: %w", manifest.Generation, err)
+	record := &protocol.BackupRecord{VolumeCeiling: manifest.VolumeCeiling, TargetHashes: b.listTargetHashes()}
+	if manifest.Omission == "" {
+		record.StartTimeUnix = manifest.StartTimeMs / 1000
 	}
-	return manifest, nil
+	_, err = clusterclient.Call(ctx, b.Cluster, protocol.RecordBackup, record)
+	if err := cmp.Or(err, b.repository.CleanUp(ctx, manifest)); err != nil {
+		err = fmt.Errorf("backup %d is saved, but the next one has to finish its last steps: %w", manifest.Generation, err)
+		return manifest, errors.Join(err, checkComplete(manifest))
+	}
+	return manifest, checkComplete(manifest)
 }
 
-// describeCluster compares the cluster's history with that of earlier, which may be nil.
-func (b *backup) describeCluster(ctx context.Context, earlier *protocol.ClusterDescription) (*protocol.ClusterDescription, error) {
-	description, err := clusterclient.Call(ctx, b.Cluster, protocol.DescribeCluster, &protocol.DescribeClusterRequest{EarlierPosition: earlier.GetPosition()})
-	if description.GetIsRestoring() {
-		return nil, errors.New(`"smalti restore" has not finished in this cluster`)
+func checkComplete(manifest *repository.Manifest) error {
+	if manifest.Omission == "" {
+		return nil
 	}
-	return description, err
+	return rpc.Errorf(rpc.Unavailable, `backup %d may lack saved files, since %s; it has all others, and neither erases nor confirms anything; see "smalti status"`,
+		manifest.Generation, manifest.Omission)
 }
 
 // The ceiling is the end of a block of ids, and leaves at least minSpareVolumeCount of them.
@@ -115,43 +136,42 @@ func (b *backup) computeCeiling(cluster *protocol.ClusterDescription) uint32 {
 
 // coordinate returns the committed manifest.
 func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest, err error) {
-	if b.start, err = b.describeCluster(ctx, b.previous.GetCluster()); err != nil {
+	if b.start, err = b.describeSettledCluster(ctx, b.previous.GetCluster()); err != nil {
 		return nil, err
 	}
 	// The log gets a higher ceiling only after a manifest has it.
-	enforced := &protocol.BackupRecord{VolumeCeiling: cmp.Or(b.start.Backup.GetVolumeCeiling(), b.computeCeiling(b.start))}
+	enforced := &protocol.BackupRecord{VolumeCeiling: cmp.Or(b.start.Backup.GetVolumeCeiling(), b.computeCeiling(b.start)), TargetHashes: b.listTargetHashes()}
 	if _, err := clusterclient.Call(ctx, b.Cluster, protocol.RecordBackup, enforced); err != nil {
 		return nil, err
 	}
-	index, err := indexcopy.Connect(ctx, b.Cluster)
+	if b.ConfirmsErasure && describeOmission(b.start) == "" {
+		b.confirmed = readRefusal(b.previous)
+	}
+	index, err := b.holdIndex(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer index.Close()
-	var hold *indexcopy.Hold
-	var background []func(context.Context) error
-	if index != nil {
-		if hold, err = index.AcquireHold(ctx); err != nil {
-			return nil, err
-		}
-		defer hold.Release(ctx)
-		background = append(background, hold.KeepAlive)
-	} else if indexcopy.GetCurrentPoint(b.previous.GetIndex()) != nil {
-		return nil, errors.New("the previous backup has S3 buckets, but the metadata nodes list no name index; start them with --index, or use another target")
-	}
+	defer index.release(ctx)
 	run := b.newRun()
-	manifest = &repository.Manifest{Generation: b.generation, RunId: run.Id, StartTimeMs: b.start.EarliestTimeMs}
-	err = runWithBackground(ctx, background, func(ctx context.Context) error { return b.fillManifest(ctx, manifest, run, hold) })
-	if err == nil && hold != nil {
-		err = hold.Renew(ctx)
+	manifest, err = b.buildManifest(ctx, run, index)
+	if err == nil && isErasureSuspended(manifest) && b.erasesFiles(run) {
+		// The run has found the reason only after it had erased files. A second run keeps its copies, and none of its erasures.
+		run.Id, run.ErasureTimeMs = drawRunID(), 0
+		manifest, err = b.buildManifest(ctx, run, index)
 	}
 	if err != nil {
-		return nil, err
-	}
-	if err := b.completeManifest(ctx, manifest, run); err != nil {
 		return nil, err
 	}
 	return manifest, b.repository.Commit(ctx, manifest)
+}
+
+func (b *backup) buildManifest(ctx context.Context, run *repository.Run, index *indexCopy) (*repository.Manifest, error) {
+	manifest := &repository.Manifest{Generation: b.generation, RunId: run.Id, StartTimeMs: b.start.EarliestTimeMs}
+	err := index.runWithHold(ctx, func(ctx context.Context) error { return b.fillManifest(ctx, manifest, run, index) })
+	if err != nil {
+		return nil, err
+	}
+	return manifest, b.completeManifest(ctx, manifest, run, index)
 }
 
 // runWithBackground runs the background tasks until work returns. An error of any of them ends all.
@@ -169,33 +189,43 @@ func runWithBackground(ctx context.Context, background []func(context.Context) e
 	return group.Wait()
 }
 
+func drawRunID() uint64 { return rand.Uint64() | 1 }
+
 func (b *backup) newRun() *repository.Run {
-	isRefused := b.previous.GetErasureRefusal() != ""
-	run := &repository.Run{Id: rand.Uint64() | 1, IsConfirmed: b.ConfirmsErasure && isRefused}
-	if !b.start.HasDiverged && isRefused == run.IsConfirmed {
+	hasDiverged := b.start.HasDiverged
+	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
+	run := &repository.Run{
+		Id: drawRunID(), IsConfirmed: b.confirmed.hasCause(repository.RefusalCause_MISSING_FILES, "") && !hasDiverged,
+		HasUnexplainedDrops: hasDiverged || mayLackWaivers,
+	}
+	if !hasDiverged && describeOmission(b.start) == "" && len(b.listUnconfirmedCauses()) == 0 {
 		run.ErasureTimeMs = b.start.EarliestTimeMs - b.Retention.Milliseconds()
 	}
 	return run
 }
 
-// fillManifest sets the index and the volumes of manifest. hold may be nil.
-func (b *backup) fillManifest(ctx context.Context, manifest *repository.Manifest, run *repository.Run, hold *indexcopy.Hold) error {
+func (b *backup) listUnconfirmedCauses() refusal {
+	if len(b.confirmed) > 0 {
+		return nil
+	}
+	return readRefusal(b.previous)
+}
+
+// fillManifest saves index, and sets the volumes of manifest.
+func (b *backup) fillManifest(ctx context.Context, manifest *repository.Manifest, run *repository.Run, index *indexCopy) error {
 	runs, err := b.repository.ListRuns(ctx, b.generation)
 	if err != nil {
 		return err
 	}
+	// The volumes are copied also without the index, so that the next run has little left to do.
+	var indexErr error
 	own, err := b.copyRange(ctx, runs, run, func(ctx context.Context, progress *progressLog) error {
-		var saved *repository.IndexBackup
-		if hold != nil {
-			config := indexcopy.SaveConfig{Repository: b.repository, Generation: b.generation, Stored: progress.indexFiles, OnFile: progress.addIndexFile}
-			if saved, err = hold.Save(ctx, config); err != nil {
-				return err
-			}
-		}
-		manifest.Index = indexcopy.Merge(b.previous.GetIndex(), saved, b.start.LatestTimeMs, run.ErasureTimeMs)
+		indexErr = index.save(ctx, progress)
 		return runs.AddRun(ctx, run)
 	})
-	if err != nil {
+	if indexErr != nil && !errors.Is(indexErr, context.Canceled) {
+		return errors.Join(err, fmt.Errorf("%w\nthe name index has failed, so the backup is not complete; the next one keeps what this one has copied", indexErr))
+	} else if err := cmp.Or(err, indexErr); err != nil {
 		return err
 	}
 	manifest.Volumes, err = b.collectRanges(ctx, run, own)
@@ -204,8 +234,8 @@ func (b *backup) fillManifest(ctx context.Context, manifest *repository.Manifest
 }
 
 // completeManifest describes the cluster again, so that its collections and ids cover every volume of manifest.
-func (b *backup) completeManifest(ctx context.Context, manifest *repository.Manifest, run *repository.Run) error {
-	end, err := b.describeCluster(ctx, b.start)
+func (b *backup) completeManifest(ctx context.Context, manifest *repository.Manifest, run *repository.Run, index *indexCopy) error {
+	end, err := b.describeSettledCluster(ctx, b.start)
 	if err != nil {
 		return err
 	}
@@ -217,10 +247,24 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 		end.ImportSettings = settings
 	}
 	manifest.Cluster, manifest.VolumeCeiling = end, b.computeCeiling(end)
-	if !run.IsConfirmed {
-		manifest.ErasureRefusal, manifest.RecentDeletes = b.previous.GetErasureRefusal(), b.previous.GetRecentDeletes()
+	manifest.Omission = cmp.Or(describeOmission(b.start), describeOmission(end))
+	manifest.FullCleanupTimeMs = b.previous.GetFullCleanupTimeMs()
+	if manifest.StartTimeMs-manifest.FullCleanupTimeMs > fullCleanupInterval.Milliseconds() {
+		manifest.FullCleanupTimeMs = manifest.StartTimeMs
 	}
-	manifest.RecentDeletes = countRecentDeletes(b.previous, manifest, b.Retention)
-	manifest.ErasureRefusal = cmp.Or(manifest.ErasureRefusal, decideErasureRefusal(manifest, b.start.HasDiverged || end.HasDiverged, b.MassDeletePercent))
+
+	causes := b.listUnconfirmedCauses()
+	if b.start.HasDiverged || end.HasDiverged {
+		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, "the metadata was rebuilt or restored, or a loss was declared")
+	}
+	causes.addMissingFiles(manifest)
+	b.addMassDeletes(manifest, &causes)
+	if err := index.addToManifest(ctx, manifest, &causes); err != nil {
+		return err
+	}
+	manifest.RefusalCauses, manifest.ErasureRefusal = causes, causes.joinTexts()
+	if !isErasureSuspended(manifest) {
+		indexcopy.ErasePoints(manifest.Index, run.ErasureTimeMs)
+	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
@@ -13,44 +14,116 @@ import (
 // minMassDeleteCount keeps the deletes of a small collection from suspending erasure.
 const minMassDeleteCount = 100
 
-// countRecentDeletes returns those of manifest.RecentDeletes that are within retention, and the deletes since previous, which may be nil.
-func countRecentDeletes(previous, manifest *repository.Manifest, retention time.Duration) []*repository.DeleteCount {
-	counts := slices.DeleteFunc(slices.Clone(manifest.RecentDeletes), func(count *repository.DeleteCount) bool {
-		return count.TimeMs <= manifest.StartTimeMs-retention.Milliseconds()
-	})
-	byCollection := map[string]uint64{}
-	for _, summary := range manifest.Volumes {
-		if previousCount := previous.FindVolume(summary.Volume).GetDeletedCount(); summary.DeletedCount > previousCount {
-			byCollection[summary.Collection] += summary.DeletedCount - previousCount
-		}
+// refusal has the reasons why no backup may erase anything until an operator confirms them.
+type refusal []*repository.RefusalCause
+
+// readRefusal returns the causes that manifest has reported. manifest may be nil.
+func readRefusal(manifest *repository.Manifest) refusal {
+	if text := manifest.GetErasureRefusal(); text != "" && len(manifest.RefusalCauses) == 0 {
+		return refusal{{Text: text}}
 	}
-	for _, name := range slices.Sorted(maps.Keys(byCollection)) {
-		counts = append(counts, &repository.DeleteCount{TimeMs: manifest.StartTimeMs, Collection: name, FileCount: byCollection[name]})
-	}
-	return counts
+	return slices.Clone(manifest.GetRefusalCauses())
 }
 
-// decideErasureRefusal returns why no later backup may erase what manifest has until an operator confirms, or "".
-func decideErasureRefusal(manifest *repository.Manifest, hasDiverged bool, massDeletePercent float64) string {
-	startTime := manifest.GetStartTime().Format(time.RFC3339)
-	liveCounts, deletedCounts, missingCount := map[string]uint64{}, map[string]uint64{}, uint64(0)
+func (r refusal) findCause(kind repository.RefusalCause_Kind, collectionName string) int {
+	return slices.IndexFunc(r, func(cause *repository.RefusalCause) bool {
+		return cause.Kind == kind && cause.Collection == collectionName
+	})
+}
+
+func (r refusal) hasCause(kind repository.RefusalCause_Kind, collectionName string) bool {
+	return r.findCause(kind, collectionName) >= 0
+}
+
+// setCause replaces any cause with the same kind and collectionName.
+func (r *refusal) setCause(kind repository.RefusalCause_Kind, collectionName, text string) {
+	cause := &repository.RefusalCause{Kind: kind, Collection: collectionName, Text: text}
+	if index := r.findCause(kind, collectionName); index >= 0 {
+		(*r)[index] = cause
+	} else {
+		*r = append(*r, cause)
+	}
+}
+
+// addDivergence sets a cause whose description follows the start time of manifest.
+func (r *refusal) addDivergence(manifest *repository.Manifest, kind repository.RefusalCause_Kind, description string) {
+	r.setCause(kind, "", fmt.Sprintf("a diverged history: before %s, %s", manifest.GetStartTime().Format(time.RFC3339), description))
+}
+
+func (r refusal) joinTexts() string {
+	var texts []string
+	for _, cause := range r {
+		texts = append(texts, cause.Text)
+	}
+	return strings.Join(texts, "; and ")
+}
+
+// addMissingFiles adds a cause if a volume of manifest has files that the cluster has lost.
+func (r *refusal) addMissingFiles(manifest *repository.Manifest) {
+	var missingCount uint64
 	for _, summary := range manifest.Volumes {
-		liveCounts[summary.Collection] += summary.LiveCount
 		missingCount += summary.MissingCount
 	}
 	if missingCount > 0 {
-		return fmt.Sprintf("a diverged history: at %s, the cluster had neither saved nor deleted %d files of the backup", startTime, missingCount)
-	} else if hasDiverged {
-		return fmt.Sprintf("a diverged history: before %s, the metadata was rebuilt or restored, or a loss was declared", startTime)
+		description := fmt.Sprintf("the cluster had neither saved nor deleted %d files of the backup", missingCount)
+		r.addDivergence(manifest, repository.RefusalCause_MISSING_FILES, description)
+	}
+}
+
+// listRecentDeletes returns those deletes of the previous manifest that still count toward a mass delete.
+func (b *backup) listRecentDeletes() []*repository.DeleteCount {
+	// During a refusal, nothing is erased, so a confirmation would also cover the deletes before the retention period.
+	isRefused := b.previous.GetErasureRefusal() != ""
+	return slices.DeleteFunc(slices.Clone(b.previous.GetRecentDeletes()), func(count *repository.DeleteCount) bool {
+		if isRefused {
+			return b.confirmed.hasCause(repository.RefusalCause_MASS_DELETE, count.Collection)
+		}
+		return count.TimeMs <= b.start.EarliestTimeMs-b.Retention.Milliseconds()
+	})
+}
+
+// addMassDeletes sets manifest.RecentDeletes, and adds or updates a cause for each collection with a mass delete.
+func (b *backup) addMassDeletes(manifest *repository.Manifest, causes *refusal) {
+	liveCounts, newCounts, deletedCounts := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+	for _, summary := range manifest.Volumes {
+		liveCounts[summary.Collection] += summary.LiveCount
+		if previousCount := b.previous.FindVolume(summary.Volume).GetDeletedCount(); summary.DeletedCount > previousCount {
+			newCounts[summary.Collection] += summary.DeletedCount - previousCount
+		}
+	}
+	manifest.RecentDeletes = b.listRecentDeletes()
+	for _, name := range slices.Sorted(maps.Keys(newCounts)) {
+		count := &repository.DeleteCount{TimeMs: manifest.StartTimeMs, Collection: name, FileCount: newCounts[name]}
+		manifest.RecentDeletes = append(manifest.RecentDeletes, count)
 	}
 	for _, count := range manifest.RecentDeletes {
 		deletedCounts[count.Collection] += count.FileCount
 	}
 	for _, name := range slices.Sorted(maps.Keys(deletedCounts)) {
 		deletedCount, totalCount := deletedCounts[name], deletedCounts[name]+liveCounts[name]
-		if deletedCount >= minMassDeleteCount && 100*float64(deletedCount) > massDeletePercent*float64(totalCount) {
-			return fmt.Sprintf("a mass delete: before %s, %d of the %d files of the collection %q were deleted", startTime, deletedCount, totalCount, collection.FormatName(name))
+		needsReport := deletedCount >= minMassDeleteCount && 100*float64(deletedCount) > b.MassDeletePercent*float64(totalCount)
+		if causes.hasCause(repository.RefusalCause_MASS_DELETE, name) {
+			needsReport = newCounts[name] > 0
+		}
+		if needsReport {
+			text := fmt.Sprintf("a mass delete: before %s, %d of the %d files of the collection %q were deleted",
+				manifest.GetStartTime().Format(time.RFC3339), deletedCount, totalCount, collection.FormatName(name))
+			causes.setCause(repository.RefusalCause_MASS_DELETE, name, text)
 		}
 	}
-	return ""
+}
+
+// isErasureSuspended reports whether manifest has to keep every file of the previous one.
+func isErasureSuspended(manifest *repository.Manifest) bool {
+	return manifest.ErasureRefusal != "" || manifest.Omission != ""
+}
+
+// erasesFiles reports whether run may erase a file of the previous manifest.
+func (b *backup) erasesFiles(run *repository.Run) bool {
+	return slices.ContainsFunc(b.previous.GetVolumes(), func(summary *repository.VolumeSummary) bool { return hasErasableFiles(summary, run) })
+}
+
+// hasErasableFiles accepts a nil summary.
+func hasErasableFiles(summary *repository.VolumeSummary, run *repository.Run) bool {
+	return summary.GetOldestDeletionMs() != 0 && summary.OldestDeletionMs <= run.ErasureTimeMs
 }

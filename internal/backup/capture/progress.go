@@ -21,7 +21,7 @@ const (
 // progressLog has what the repository stores of one range, and records additions for a later run. It is safe for concurrent use.
 type progressLog struct {
 	backup *backup
-	// indexFiles does not change after loadProgress.
+	// indexFiles has the files that a new point may use, by SourceId. It does not change after loadProgress.
 	indexFiles map[string]*repository.IndexFile
 
 	mutex   sync.Mutex
@@ -29,13 +29,15 @@ type progressLog struct {
 	// segments are those of earlier runs that no summary has.
 	segments  map[uint32][]*repository.PendingSegment
 	unwritten *repository.Progress
+	// isReduced has the volumes of markReduced.
+	isReduced map[uint32]bool
 }
 
 // loadProgress starts from the previous manifest, and adds the work of the generation's earlier runs.
 func (b *backup) loadProgress(ctx context.Context, runs *repository.RunListing) (*progressLog, error) {
 	l := &progressLog{
 		backup: b, indexFiles: map[string]*repository.IndexFile{}, unwritten: new(repository.Progress),
-		volumes: map[uint32]*repository.VolumeSummary{}, segments: map[uint32][]*repository.PendingSegment{},
+		volumes: map[uint32]*repository.VolumeSummary{}, segments: map[uint32][]*repository.PendingSegment{}, isReduced: map[uint32]bool{},
 	}
 	add := func(progress *repository.Progress) {
 		for _, summary := range progress.Volumes {
@@ -47,7 +49,9 @@ func (b *backup) loadProgress(ctx context.Context, runs *repository.RunListing) 
 			l.segments[segment.Volume] = append(l.segments[segment.Volume], segment)
 		}
 		for _, file := range progress.IndexFiles {
-			l.indexFiles[file.Name] = file
+			if file.SupersededTimeMs == 0 {
+				l.indexFiles[file.SourceId] = file
+			}
 		}
 	}
 	add(&repository.Progress{Volumes: b.previous.GetVolumes(), IndexFiles: b.previous.GetIndex().GetFiles()})
@@ -72,10 +76,21 @@ func (l *progressLog) takeSegments(volume uint32) []*repository.PendingSegment {
 	return segments
 }
 
+// markReduced keeps the later summaries of volume from other runs. Its record gives up files by the options of this run,
+// which take effect only with this run's commit. Another run starts from the previous summary, and the new segments.
+func (l *progressLog) markReduced(volume uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isReduced[volume] = true
+}
+
 func (l *progressLog) addVolume(summary *repository.VolumeSummary) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.volumes[summary.Volume], l.unwritten.Volumes = summary, append(l.unwritten.Volumes, summary)
+	if l.volumes[summary.Volume] = summary; l.isReduced[summary.Volume] {
+		return
+	}
+	l.unwritten.Volumes = append(l.unwritten.Volumes, summary)
 	l.unwritten.Segments = slices.DeleteFunc(l.unwritten.Segments, func(segment *repository.PendingSegment) bool { return segment.Volume == summary.Volume })
 }
 

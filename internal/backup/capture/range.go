@@ -71,10 +71,10 @@ func (b *backup) copyRange(
 	return result, err
 }
 
-// visitVolumes omits unfinished uploads, which end with the cluster, and the archive of the index, which package indexcopy saves.
+// visitVolumes lists the volumes of this host that a backup has.
 func (c *rangeCopy) visitVolumes(ctx context.Context, visit func(*protocol.VolumeDigest)) error {
 	return clusterclient.VisitVolumes(ctx, c.Cluster, func(listed *protocol.VolumeDigest) {
-		if c.Volumes.Contains(cmp.Or(listed.ImportSource, listed.Volume)) && listed.Collection != protocol.UploadCollection && listed.Collection != protocol.IndexCollection {
+		if c.Volumes.Contains(cmp.Or(listed.ImportSource, listed.Volume)) && protocol.IsBackedUp(listed.Collection) {
 			visit(listed)
 		}
 	})
@@ -92,8 +92,7 @@ func (c *rangeCopy) copyChangedVolumes(ctx context.Context) error {
 		return err
 	}
 	maps.DeleteFunc(needsWork, func(id uint32, isChanged bool) bool {
-		oldestDeletionMs := c.progress.volumes[id].GetOldestDeletionMs()
-		return !isChanged && (oldestDeletionMs == 0 || oldestDeletionMs > c.run.ErasureTimeMs) && !slices.Contains(c.RepairedVolumes, id)
+		return !isChanged && !hasErasableFiles(c.progress.volumes[id], c.run) && !slices.Contains(c.RepairedVolumes, id)
 	})
 	return c.copyVolumes(ctx, slices.Sorted(maps.Keys(needsWork)))
 }

@@ -51,6 +51,7 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 		for _, deletion := range v.record.Deletions {
 			if deletion.Generation < v.generation && deletion.TimeMs <= v.run.ErasureTimeMs {
 				removed.AddAll(bitmap.New(deletion.Keys))
+				v.progress.markReduced(v.id)
 			}
 		}
 	}
@@ -82,6 +83,9 @@ func (v *volumeCopy) loadRecord(ctx context.Context) (err error) {
 		if err == nil && description != nil && !bytes.Equal(description.Secret, v.record.Description.Secret) {
 			isRepaired, err = isRepaired || len(v.record.Segments) == 0, errReplacedVolume
 		}
+	}
+	if errors.Is(err, errReplacedVolume) {
+		v.progress.markReduced(v.id)
 	}
 	switch isUnusable := errors.Is(err, repository.ErrDamaged) || errors.Is(err, errReplacedVolume); {
 	case isUnusable && isRepaired && description == nil:
@@ -127,23 +131,36 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (deletedCount, missingCou
 	record, wasLive := v.record, v.record.ListLiveKeys()
 	record.Tombstones = record.Tombstones.Subtract(live)
 	record.Tombstones.AddAll(v.export.Deleted)
-	missing := wasLive.Subtract(live).Subtract(record.Tombstones)
-	deleted, now := wasLive.Subtract(live).Subtract(missing), time.UnixMilli(v.export.LatestTimeMs)
-	if v.export.IsDropped {
-		deleted, missing = wasLive, nil
-	}
-	for key := range deleted.Keys() {
-		if !collection.Marks(record.Description.ExpiryMarks).HasExpired(key, now) {
+	gone, now := wasLive.Subtract(live), time.UnixMilli(v.export.LatestTimeMs)
+	isDropADelete := v.isDropADelete()
+	var deleted, missing bitmap.Bitmap
+	for key := range gone.Keys() {
+		switch {
+		case collection.Marks(record.Description.ExpiryMarks).HasExpired(key, now):
+			deleted.Add(key)
+		case isDropADelete || record.Tombstones.Contains(key):
+			deleted.Add(key)
 			deletedCount++
+		default:
+			missing.Add(key)
 		}
 	}
-	if v.run.IsConfirmed && v.backup.previous.FindVolume(v.id).GetMissingCount() > 0 {
+	// A confirmation does not cover the files that have gone missing since the report.
+	reportedCount := v.backup.previous.FindVolume(v.id).GetMissingCount()
+	if v.run.IsConfirmed && reportedCount > 0 && uint64(missing.Count()) <= reportedCount {
+		v.progress.markReduced(v.id)
 		deleted.AddAll(missing)
 		missing = nil
 	}
 	record.Tombstones.AddAll(deleted)
 	record.Deletions = append(record.Deletions, &repository.Deletion{Generation: v.generation, TimeMs: now.UnixMilli(), Keys: slices.Collect(deleted.Keys())})
 	return deletedCount, uint64(missing.Count())
+}
+
+// isDropADelete reports whether the cluster has dropped the volume since all its files were deleted, and not for a waiver.
+func (v *volumeCopy) isDropADelete() bool {
+	mayBeWaiver := v.export.IsWaived || v.run.HasUnexplainedDrops || v.previous.GetMissingCount() > 0
+	return v.export.IsDropped && !mayBeWaiver
 }
 
 // pruneDeletions leaves the keys that are stored and have a tombstone.

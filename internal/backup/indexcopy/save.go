@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -29,7 +27,7 @@ const (
 type SaveConfig struct {
 	Repository *repository.Repository
 	Generation uint64
-	// Stored has the files that the repository has already, by name. OnFile is called concurrently with each new one.
+	// Stored has the files that the repository has already, by SourceId. OnFile is called concurrently with each new one.
 	Stored map[string]*repository.IndexFile
 	OnFile func(*repository.IndexFile)
 }
@@ -62,7 +60,10 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentFiles)
 	for index, file := range files {
-		saved.Files[index] = &repository.IndexFile{Name: file.Name, Object: config.Stored[file.Name].GetObject()}
+		saved.Files[index] = &repository.IndexFile{Name: file.Name, SourceId: file.ID.String()}
+		if stored := config.Stored[file.ID.String()]; stored.GetName() == file.Name {
+			saved.Files[index].Object = stored.Object
+		}
 		if stored := saved.Files[index]; stored.Object == nil {
 			group.Go(func() error {
 				content, err := storage.ReadFile(ctx, file.ID)
@@ -77,6 +78,12 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 		}
 	}
 	return saved, group.Wait()
+}
+
+// ReadGarbageWatermark returns schema.QueryResult.GarbageWatermarkMs.
+func (h *Hold) ReadGarbageWatermark(ctx context.Context) (int64, error) {
+	result, err := h.index.query(ctx, &schema.Query{Kind: &schema.Query_GetState{GetState: &schema.GetState{HasGarbageWatermark: true}}})
+	return result.GetGarbageWatermarkMs(), err
 }
 
 // waitForArchive returns the last restore point, once that is not before minimum.
@@ -112,36 +119,4 @@ func (i *Index) readAccessKeys(ctx context.Context) (keys [][]byte, _ error) {
 			return keys, nil
 		}
 	}
-}
-
-// Merge returns saved, with those points of previous that were not superseded by erasureTimeMs. Either backup may be nil.
-func Merge(previous, saved *repository.IndexBackup, nowMs, erasureTimeMs int64) *repository.IndexBackup {
-	merged, isUsed := &repository.IndexBackup{Files: slices.Clone(saved.GetFiles()), AccessKeys: saved.GetAccessKeys()}, map[string]bool{}
-	for _, file := range merged.Files {
-		isUsed[file.Name] = true
-	}
-	for _, point := range previous.GetPoints() {
-		if point.SupersededTimeMs == 0 || point.SupersededTimeMs > erasureTimeMs {
-			point = proto.CloneOf(point)
-			point.SupersededTimeMs = cmp.Or(point.SupersededTimeMs, nowMs)
-			merged.Points = append(merged.Points, point)
-		}
-	}
-	for _, file := range previous.GetFiles() {
-		if !isUsed[file.Name] && (file.SupersededTimeMs == 0 || file.SupersededTimeMs > erasureTimeMs) {
-			file = proto.CloneOf(file)
-			file.SupersededTimeMs = cmp.Or(file.SupersededTimeMs, nowMs)
-			merged.Files = append(merged.Files, file)
-		}
-	}
-	merged.Points = append(merged.Points, saved.GetPoints()...)
-	return merged
-}
-
-// GetCurrentPoint returns the state of the last backup, or nil if the index had none.
-func GetCurrentPoint(saved *repository.IndexBackup) *repository.IndexPoint {
-	if points := saved.GetPoints(); len(points) > 0 && points[len(points)-1].SupersededTimeMs == 0 {
-		return points[len(points)-1]
-	}
-	return nil
 }

@@ -46,7 +46,8 @@ func OpenSnapshot(ctx context.Context, source *repository.Repository, saved *rep
 	if point == nil {
 		return nil, nil
 	}
-	reader, err := archive.NewReader(ctx, savedArchive{repository: source, files: saved.Files}, archive.Point{HistoryID: point.HistoryId, Sequence: point.Sequence})
+	files := savedArchive{repository: source, files: listPointFiles(saved, point)}
+	reader, err := archive.NewReader(ctx, files, archive.Point{HistoryID: point.HistoryId, Sequence: point.Sequence})
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,9 +15,9 @@ import (
 const maxConcurrentCleanups = 32
 
 // CleanUp deletes the objects that the committed manifest no longer needs. It does nothing if it has finished before.
-// Until it has, the previous manifest and the objects of the generation's runs remain, so it may be interrupted.
+// Until it has, the previous manifest and the objects of the runs remain, so it may be interrupted.
 func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
-	runNames, runErr := r.listNames(ctx, formatRunDirectory(manifest.Generation))
+	runNames, runGenerations, runErr := r.listFinishedRuns(ctx, manifest.Generation)
 	manifestNames, err := r.listNames(ctx, manifestDirectory)
 	manifestNames = slices.DeleteFunc(manifestNames, func(name string) bool {
 		currentName := formatManifestName(manifest.Generation)
@@ -25,18 +26,50 @@ func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 	if err := cmp.Or(runErr, err); err != nil || len(runNames)+len(manifestNames) == 0 {
 		return err
 	}
-	// An object that only a damaged manifest or record names stays.
 	previous := new(Manifest)
 	if err := r.readMessage(ctx, formatManifestName(manifest.Generation-1), previous); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if err := r.deleteReplacedObjects(ctx, previous, manifest); err != nil {
+	hasDamagedRecord, err := r.deleteReplacedObjects(ctx, previous, manifest)
+	if err != nil {
 		return err
 	}
-	if err := r.deleteUnusedObjects(ctx, manifest); err != nil {
-		return err
+	var directories []string
+	for _, generation := range slices.Compact(append(runGenerations, manifest.Generation)) {
+		directories = append(directories, formatDataDirectory(generation))
+	}
+	// Only a listing finds the segments of a damaged record.
+	if hasDamagedRecord || manifest.FullCleanupTimeMs == manifest.StartTimeMs {
+		directories = []string{dataDirectory}
+	}
+	for _, directory := range directories {
+		if err := r.deleteUnusedObjects(ctx, manifest, directory); err != nil {
+			return err
+		}
 	}
 	return r.deleteObjects(ctx, slices.Concat(manifestNames, runNames), nil)
+}
+
+// listFinishedRuns returns the objects of the runs up to lastGeneration, and their generations in ascending order.
+// A run that others have overtaken writes progress to its generation until it ends, which shows where its data is.
+func (r *Repository) listFinishedRuns(ctx context.Context, lastGeneration uint64) (names []string, generations []uint64, err error) {
+	err = r.target.List(ctx, runDirectory, func(name string) error {
+		if generation, isValid := parseNameElement(name, 1); isValid && generation <= lastGeneration {
+			names, generations = append(names, name), append(generations, generation)
+		}
+		return nil
+	})
+	return names, generations, err
+}
+
+// parseNameElement returns the number that is the element with index in the path name.
+func parseNameElement(name string, index int) (number uint64, isValid bool) {
+	elements := strings.Split(name, "/")
+	if index >= len(elements) {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(elements[index], 10, 32)
+	return number, err == nil
 }
 
 // listUsedNames returns the objects of a volume in manifest, or of its index if volume is 0.
@@ -70,12 +103,16 @@ func ignoreDamage(err error) error {
 	return err
 }
 
-// deleteReplacedObjects deletes the objects of previous that manifest lacks.
-func (r *Repository) deleteReplacedObjects(ctx context.Context, previous, manifest *Manifest) error {
+// deleteReplacedObjects deletes the objects of previous that manifest lacks, except those of a damaged record.
+func (r *Repository) deleteReplacedObjects(ctx context.Context, previous, manifest *Manifest) (hasDamagedRecord bool, _ error) {
+	var isDamageFound atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCleanups)
 	deleteReplaced := func(volume uint32) error {
 		names, previousErr := r.listUsedNames(ctx, previous, volume)
+		if errors.Is(previousErr, ErrDamaged) {
+			isDamageFound.Store(true)
+		}
 		usedNames, err := r.listUsedNames(ctx, manifest, volume)
 		if err := cmp.Or(previousErr, err); err != nil || len(names) == 0 {
 			return ignoreDamage(err)
@@ -92,11 +129,12 @@ func (r *Repository) deleteReplacedObjects(ctx context.Context, previous, manife
 			group.Go(func() error { return deleteReplaced(summary.Volume) })
 		}
 	}
-	return group.Wait()
+	err := group.Wait()
+	return isDamageFound.Load(), err
 }
 
-// deleteUnusedObjects deletes what failed and concurrent runs have written in the generation of manifest.
-func (r *Repository) deleteUnusedObjects(ctx context.Context, manifest *Manifest) error {
+// deleteUnusedObjects deletes the objects below directory that manifest lacks, except those of later generations.
+func (r *Repository) deleteUnusedObjects(ctx context.Context, manifest *Manifest, directory string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCleanups)
 	var volume uint64
@@ -112,10 +150,9 @@ func (r *Repository) deleteUnusedObjects(ctx context.Context, manifest *Manifest
 			})
 		}
 	}
-	directory := formatDataDirectory(manifest.Generation)
 	err := r.target.List(ctx, directory, func(name string) error {
-		volumeText, _, _ := strings.Cut(strings.TrimPrefix(name, directory), "/")
-		if nextVolume, err := strconv.ParseUint(volumeText, 10, 32); err == nil {
+		generation, hasGeneration := parseNameElement(name, 1)
+		if nextVolume, hasVolume := parseNameElement(name, 2); hasGeneration && hasVolume && generation <= manifest.Generation {
 			if nextVolume != volume {
 				startVolume()
 				volume, names = nextVolume, nil

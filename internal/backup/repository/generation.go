@@ -15,7 +15,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/target"
 )
 
-const manifestDirectory = "manifests/"
+const (
+	manifestDirectory = "manifests/"
+	runDirectory      = "runs/"
+	dataDirectory     = "data/"
+)
 
 // ErrSuperseded means that another process has committed the generation, or one after the generation that is being read.
 var ErrSuperseded = errors.New("another backup to this target has completed meanwhile")
@@ -23,8 +27,12 @@ var ErrSuperseded = errors.New("another backup to this target has completed mean
 func formatManifestName(generation uint64) string {
 	return fmt.Sprintf("%s%010d", manifestDirectory, generation)
 }
-func formatRunDirectory(generation uint64) string  { return fmt.Sprintf("runs/%010d/", generation) }
-func formatDataDirectory(generation uint64) string { return fmt.Sprintf("data/%010d/", generation) }
+func formatRunDirectory(generation uint64) string {
+	return fmt.Sprintf("%s%010d/", runDirectory, generation)
+}
+func formatDataDirectory(generation uint64) string {
+	return fmt.Sprintf("%s%010d/", dataDirectory, generation)
+}
 
 // NewDataName returns an unused name for an object of a volume. The index has the volume 0.
 func NewDataName(generation uint64, volume uint32) string {

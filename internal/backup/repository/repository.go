@@ -84,7 +84,7 @@ func Open(ctx context.Context, objects target.Target, key [KeySize]byte) (*Repos
 	} else if err != nil {
 		return nil, err
 	}
-	r := &Repository{target: objects}
+	r := &Repository{target: target.RequireMarker(objects, headerName, encoded)}
 	switch err := json.Unmarshal(encoded, &r.header); {
 	case err != nil || r.header.Checksum != r.header.computeChecksum():
 		return nil, fmt.Errorf("%w: %s is truncated or corrupt", ErrDamaged, headerName)
@@ -97,23 +97,32 @@ func Open(ctx context.Context, objects target.Target, key [KeySize]byte) (*Repos
 	return r, err
 }
 
-// OpenOrCreate is Open for the backups of the cluster with incarnation. It refuses the repository of another cluster.
-func OpenOrCreate(ctx context.Context, objects target.Target, key [KeySize]byte, incarnation uint64) (*Repository, error) {
-	created := header{Format: formatVersion, ID: rand.Text(), Cluster: fmt.Sprintf("%016x", incarnation)}
+// OpenForCluster is Open for the backups of the cluster with incarnation. It refuses the repository of another cluster.
+func OpenForCluster(ctx context.Context, objects target.Target, key [KeySize]byte, incarnation uint64) (*Repository, error) {
 	r, err := Open(ctx, objects, key)
-	if errors.Is(err, ErrNoBackup) {
-		created.KeyCheck = created.deriveKey(key, "key check")
-		created.Checksum = created.computeChecksum()
-		encoded, _ := json.Marshal(created) // It fails only for other types.
-		if err = objects.Create(ctx, headerName, encoded); err == nil || errors.Is(err, fs.ErrExist) {
-			r, err = Open(ctx, objects, key)
-		}
-	}
-	if err == nil && r.header.Cluster != created.Cluster {
+	if err == nil && r.header.Cluster != formatIncarnation(incarnation) {
 		return nil, errors.New("the target has the backup of another cluster; a new or restored cluster needs a target of its own")
 	}
 	return r, err
 }
+
+// OpenOrCreate is OpenForCluster, but creates the repository if objects has none.
+func OpenOrCreate(ctx context.Context, objects target.Target, key [KeySize]byte, incarnation uint64) (*Repository, error) {
+	r, err := OpenForCluster(ctx, objects, key, incarnation)
+	if !errors.Is(err, ErrNoBackup) {
+		return r, err
+	}
+	created := header{Format: formatVersion, ID: rand.Text(), Cluster: formatIncarnation(incarnation)}
+	created.KeyCheck = created.deriveKey(key, "key check")
+	created.Checksum = created.computeChecksum()
+	encoded, _ := json.Marshal(created) // It fails only for other types.
+	if err := objects.Create(ctx, headerName, encoded); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return OpenForCluster(ctx, objects, key, incarnation)
+}
+
+func formatIncarnation(incarnation uint64) string { return fmt.Sprintf("%016x", incarnation) }
 
 func getCiphertextLength(plaintextLength uint64) uint64 {
 	const blockCapacity = cipherBlockSize - cipherTagSize

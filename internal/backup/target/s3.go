@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +27,10 @@ import (
 )
 
 const (
-	// maxAttemptCount attempts span about a minute.
-	maxAttemptCount = 8
+	// The delay between attempts doubles from minRetryDelay to maxRetryDelay, so maxAttemptCount attempts span over a minute.
+	maxAttemptCount = 13
+	minRetryDelay   = 250 * time.Millisecond
+	maxRetryDelay   = 8 * time.Second
 	// attemptTimeout permits an object of 16 MiB at 20 KB/s.
 	attemptTimeout        = 15 * time.Minute
 	responseHeaderTimeout = time.Minute
@@ -67,11 +71,10 @@ func openS3(bucket, prefix string, options S3Options) (Target, error) {
 			transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = maxIdleConnections, maxIdleConnections, responseHeaderTimeout
 			transport.TLSClientConfig.RootCAs = options.Authorities
 		}),
-		Retryer: retry.NewStandard(func(retries *retry.StandardOptions) {
-			retries.MaxAttempts, retries.RateLimiter = maxAttemptCount, ratelimit.None
-		}),
-		// The store checks a CRC-32 of each write. The cipher authenticates each read.
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		Retryer: newRetryer(),
+		// The store checks the Content-MD5 of each write. The SDK's own checksums need trailers, which some stores refuse.
+		// The cipher authenticates each read.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	}
 	if options.Endpoint != "" {
 		if endpoint, err := url.Parse(options.Endpoint); err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
@@ -80,6 +83,16 @@ func openS3(bucket, prefix string, options S3Options) (Target, error) {
 		settings.BaseEndpoint, settings.UsePathStyle = &options.Endpoint, true
 	}
 	return &s3Target{s3.New(settings), bucket, strings.TrimPrefix(prefix+"/", "/")}, nil
+}
+
+// newRetryer outlasts the restart of a store, which the SDK's default delays do not.
+func newRetryer() aws.Retryer {
+	return retry.NewStandard(func(retries *retry.StandardOptions) {
+		retries.MaxAttempts, retries.RateLimiter = maxAttemptCount, ratelimit.None
+		retries.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) {
+			return min(minRetryDelay<<attempt, maxRetryDelay), nil
+		})
+	})
 }
 
 func (t *s3Target) convertError(operation, name string, err error) error {
@@ -111,9 +124,13 @@ func (t *s3Target) Create(ctx context.Context, name string, content []byte) erro
 }
 
 func (t *s3Target) putObject(ctx context.Context, name string, content []byte, ifNoneMatch *string) error {
-	// The request has a CRC-32, and the content is authenticated, so a SHA-256 of it would add only CPU time.
-	_, err := t.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &t.bucket, Key: new(t.prefix + name), Body: bytes.NewReader(content), IfNoneMatch: ifNoneMatch},
-		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	checksum := md5.Sum(content)
+	input := &s3.PutObjectInput{
+		Bucket: &t.bucket, Key: new(t.prefix + name), Body: bytes.NewReader(content), IfNoneMatch: ifNoneMatch,
+		ContentMD5: new(base64.StdEncoding.EncodeToString(checksum[:])),
+	}
+	// The request has a checksum, and the content is authenticated, so a SHA-256 of it would add only CPU time.
+	_, err := t.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	return t.convertError("write", name, err)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 )
 
@@ -13,6 +14,9 @@ const TemporarySuffix = ".tmp"
 
 // ErrFull is wrapped by the error of a write for which the target has no space or quota.
 var ErrFull = errors.New("the backup target is full")
+
+// ErrUnavailable means that the location no longer leads to the target. It says nothing about any object.
+var ErrUnavailable = errors.New("the backup target is unavailable")
 
 // Target is a set of objects. Their names are paths with "/". It is safe for concurrent use.
 type Target interface {
@@ -26,6 +30,14 @@ type Target interface {
 	Delete(ctx context.Context, name string) error
 	// List calls visit with the names below directory, which ends with "/", in ascending order.
 	List(ctx context.Context, directory string, visit func(name string) error) error
+}
+
+// NormalizeLocation returns one text for the spellings of a location that Open accepts.
+func NormalizeLocation(location string) (string, error) {
+	if _, rest, isURL := strings.Cut(location, "://"); isURL {
+		return "s3://" + strings.Trim(rest, "/"), nil
+	}
+	return filepath.Abs(location)
 }
 
 // Open returns the target at location, which is a directory or s3://BUCKET/PREFIX. Only the latter uses options.

@@ -16,6 +16,16 @@ var (
 // RestoreMarker is in the text of an Unavailable error that lasts until a restore has reached the id.
 const RestoreMarker = `"smalti restore" has not restored it yet`
 
+// IsBackedUp is false of unfinished uploads, which end with the cluster, and of the index's archive, which a backup saves by name.
+func IsBackedUp(collection string) bool {
+	return collection != UploadCollection && collection != IndexCollection
+}
+
+// MayLackTargets reports whether a backup has completed in a target that TargetHashes may lack. The receiver may be nil.
+func (x *BackupRecord) MayLackTargets() bool {
+	return x.GetHasUnlistedTargets() || x.GetStartTimeUnix() != 0 && len(x.TargetHashes) == 0
+}
+
 // Contains reports whether the range has id.
 func (x *VolumeIDRange) Contains(id uint32) bool { return x.GetFirst() <= id && id <= x.GetLast() }
 

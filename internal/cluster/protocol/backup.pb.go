@@ -93,7 +93,7 @@ type BackupRecord struct {
 	// The remaining fields are kept from cluster version 5 on.
 	// Hashes of the locations of the targets, least recently used first. A request adds its own.
 	TargetHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=target_hashes,json=targetHashes,proto3" json:"target_hashes,omitempty"`
-	// A backup has completed without naming its target. A request cannot set it.
+	// A backup has completed without naming its target.
 	HasUnlistedTargets bool `protobuf:"varint,4,opt,name=has_unlisted_targets,json=hasUnlistedTargets,proto3" json:"has_unlisted_targets,omitempty"`
 	// The volumes that were dropped with all their disks lost, so without a delete of their files. A request cannot add one.
 	WaivedVolumes []uint32 `protobuf:"varint,5,rep,packed,name=waived_volumes,json=waivedVolumes,proto3" json:"waived_volumes,omitempty"`

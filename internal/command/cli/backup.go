@@ -123,6 +123,7 @@ type backupSummary struct {
 	TransferredFileCount int64  `json:"transferredFileCount"`
 	TransferredByteCount int64  `json:"transferredByteCount"`
 	ErasureRefusal       string `json:"erasureRefusal,omitempty"`
+	Omission             string `json:"omission,omitempty"`
 }
 
 // printSummary reports that the command has done action to the files of counters.
@@ -130,6 +131,7 @@ func (f *backupFlags) printSummary(manifest *repository.Manifest, counters *clus
 	summary := backupSummary{
 		Generation: manifest.Generation, StartedAt: manifest.GetStartTime(), FirstVolumeID: uint64(manifest.VolumeCeiling) + 1,
 		TransferredFileCount: counters.FileCount.Load(), TransferredByteCount: counters.ByteCount.Load(), ErasureRefusal: manifest.ErasureRefusal,
+		Omission: manifest.Omission,
 	}
 	for _, volume := range manifest.Volumes {
 		summary.FileCount, summary.ByteCount = summary.FileCount+volume.LiveCount, summary.ByteCount+volume.LiveBytes
@@ -140,6 +142,9 @@ func (f *backupFlags) printSummary(manifest *repository.Manifest, counters *clus
 	_, err := fmt.Printf("%s %d files (%s).\nBackup %d began at %s, and has %d live files (%s). It restores with --first-volume-id %d.\n",
 		action, summary.TransferredFileCount, humanize.IBytes(uint64(summary.TransferredByteCount)),
 		summary.Generation, summary.StartedAt.Format(time.RFC3339), summary.FileCount, humanize.IBytes(summary.ByteCount), summary.FirstVolumeID)
+	if err == nil && summary.Omission != "" {
+		_, err = fmt.Printf("It may lack saved files: when it was taken, %s.\n", summary.Omission)
+	}
 	return err
 }
 
@@ -148,7 +153,8 @@ type BackupCommand struct {
 	Arguments         []string      `arg:"" name:"target" help:"A directory or s3://BUCKET/PREFIX. After \"verify\", the command reads that backup back instead."`
 	Retention         string        `default:"7d" placeholder:"DURATION" help:"How long a deleted file stays in the backup. Default: ${default}."`
 	MassDeletePercent float64       `default:"20" placeholder:"PERCENT" help:"Stop erasing if more of a collection, and at least 100 files, is deleted within the retention. Default: ${default}."`
-	ConfirmErasure    bool          `env:"-" help:"Resume erasing after the previous backup has refused to."`
+	ConfirmErasure    bool          `env:"-" help:"Resume erasing, for the causes that the previous backup has reported."`
+	NewTarget         bool          `env:"-" help:"Start a new backup in an empty target, although the cluster has had one there, or may have."`
 	Repair            []uint32      `env:"-" placeholder:"VOLUME" help:"Replace the damaged objects of these volumes."`
 	MaxRate           config.Size   `placeholder:"SIZE" help:"Read at most this much a second. Default: 16 MiB for each disk of the cluster, and no limit while no file is saved or deleted."`
 	PeerTimeout       time.Duration `default:"10m" help:"With --volumes, how long to wait while no other host works."`
@@ -191,19 +197,28 @@ func (c *BackupCommand) writeBackup(ctx context.Context, location string) error 
 	if settings.Target, settings.Key, err = c.openTarget(location); err != nil {
 		return err
 	}
+	settings.IsNewTarget = c.NewTarget
+	if settings.Location, err = target.NormalizeLocation(location); err != nil {
+		return err
+	}
 	if settings.Cluster, err = c.openCluster(); err != nil {
 		return err
 	}
 	defer settings.Cluster.Close()
 	stopProgress := showProgress(ctx, settings.Counters)
 	manifest, err := capture.Run(ctx, settings)
-	if stopProgress(); err != nil {
+	if stopProgress(); manifest == nil {
 		return err
 	}
-	if err := c.printSummary(manifest, settings.Counters, "Copied"); err != nil || manifest.ErasureRefusal == "" {
+	err = errors.Join(err, c.printSummary(manifest, settings.Counters, "Copied"))
+	if manifest.ErasureRefusal == "" {
 		return err
 	}
-	return fmt.Errorf(`%w, because of %s; save what you need with "smalti restore --deleted-since", and then pass --confirm-erasure`, errErasureRefused, manifest.ErasureRefusal)
+	advice := fmt.Sprintf(`because of %s; save what you need with "smalti restore --deleted-since", and then pass --confirm-erasure`, manifest.ErasureRefusal)
+	if err != nil {
+		return fmt.Errorf("%w\nthe backup also erases no deleted file, %s", err, advice)
+	}
+	return fmt.Errorf("%w, %s", errErasureRefused, advice)
 }
 
 func (c *BackupCommand) verifyBackup(ctx context.Context, location string) error {

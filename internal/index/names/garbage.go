@@ -45,6 +45,22 @@ func ListDueGarbage(reader Reader, after *schema.Garbage, limit int) ([]*schema.
 	return getResult(&s.view, entries)
 }
 
+// findGarbageWatermark returns schema.QueryResult.GarbageWatermarkMs. The parts of an object wait for a timer, and then in the queue.
+func (s *snapshot) findGarbageWatermark() int64 {
+	watermarkMs := s.state.TimeMs
+	limitByFirstRow := func(table byte, delayMs int64) {
+		for row := range s.scanPrefix([]byte{table}, nil) {
+			dueTimeMs, _ := splitNumberedKey(row.key)
+			watermarkMs = min(watermarkMs, int64(dueTimeMs)-delayMs)
+			return
+		}
+	}
+	partRetentionMs := s.state.Settings.GetPartRetentionMs()
+	limitByFirstRow(timerTable, partRetentionMs)
+	limitByFirstRow(garbageTable, partRetentionMs+s.state.Settings.GetGarbageDelayMs())
+	return watermarkMs
+}
+
 func (t *transaction) removeGarbage(command *schema.RemoveGarbage) {
 	limit := getGarbageLimit(t.state)
 	for _, entry := range command.Entries {

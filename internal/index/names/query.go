@@ -49,6 +49,9 @@ func (s *snapshot) runQuery(query *schema.Query, result *schema.QueryResult) sch
 		s.listAccessKeys(kind.ListAccessKeys, result)
 	case *schema.Query_GetState:
 		result.State = s.state
+		if kind.GetState.GetHasGarbageWatermark() {
+			result.GarbageWatermarkMs = s.findGarbageWatermark()
+		}
 	}
 	return schema.Status_OK
 }

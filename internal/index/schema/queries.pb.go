@@ -873,9 +873,11 @@ func (x *ListAccessKeys) GetLimit() uint32 {
 
 // GetState returns state.
 type GetState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for QueryResult.garbage_watermark_ms.
+	HasGarbageWatermark bool `protobuf:"varint,10,opt,name=has_garbage_watermark,json=hasGarbageWatermark,proto3" json:"has_garbage_watermark,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetState) Reset() {
@@ -906,6 +908,13 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
 	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetState) GetHasGarbageWatermark() bool {
+	if x != nil {
+		return x.HasGarbageWatermark
+	}
+	return false
 }
 
 type NamedObject struct {
@@ -982,6 +991,8 @@ type QueryResult struct {
 	Buckets            []*Bucket     `protobuf:"bytes,15,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	AccessKeys         []*AccessKey  `protobuf:"bytes,16,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	State              *State        `protobuf:"bytes,17,opt,name=state,proto3" json:"state,omitempty"`
+	// The files of every object that was deleted or replaced before this log time are deleted. Release 0.4.0 leaves it 0.
+	GarbageWatermarkMs int64 `protobuf:"varint,30,opt,name=garbage_watermark_ms,json=garbageWatermarkMs,proto3" json:"garbage_watermark_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1135,6 +1146,13 @@ func (x *QueryResult) GetState() *State {
 	return nil
 }
 
+func (x *QueryResult) GetGarbageWatermarkMs() int64 {
+	if x != nil {
+		return x.GarbageWatermarkMs
+	}
+	return 0
+}
+
 var File_internal_index_schema_queries_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_queries_proto_rawDesc = "" +
@@ -1197,12 +1215,13 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\">\n" +
 	"\x0eListAccessKeys\x12\x16\n" +
 	"\x06marker\x18\x01 \x01(\fR\x06marker\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\n" +
-	"\n" +
-	"\bGetState\"O\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\">\n" +
+	"\bGetState\x122\n" +
+	"\x15has_garbage_watermark\x18\n" +
+	" \x01(\bR\x13hasGarbageWatermark\"O\n" +
 	"\vNamedObject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xff\x05\n" +
+	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xb1\x06\n" +
 	"\vQueryResult\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
@@ -1223,7 +1242,8 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\abuckets\x18\x0f \x03(\v2\x14.smalti.index.BucketR\abuckets\x128\n" +
 	"\vaccess_keys\x18\x10 \x03(\v2\x17.smalti.index.AccessKeyR\n" +
 	"accessKeys\x12)\n" +
-	"\x05state\x18\x11 \x01(\v2\x13.smalti.index.StateR\x05stateB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"\x05state\x18\x11 \x01(\v2\x13.smalti.index.StateR\x05state\x120\n" +
+	"\x14garbage_watermark_ms\x18\x1e \x01(\x03R\x12garbageWatermarkMsB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_queries_proto_rawDescOnce sync.Once

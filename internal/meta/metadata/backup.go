@@ -2,11 +2,17 @@ package metadata
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
+
+// maxTargetCount bounds the targets that the log lists, for an operator who uses a new one for each backup.
+const maxTargetCount = 1024
 
 func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
 
@@ -24,8 +30,34 @@ func (t transition) recordBackup(record *protocol.BackupRecord) error {
 	if previous == nil && next.VolumeCeiling < t.nextVolume.Load()-1 {
 		return newInvalidError("the ceiling %d is below the volume id %d", next.VolumeCeiling, t.nextVolume.Load()-1)
 	}
+	if t.version.Get() >= version.Cluster5 {
+		next.WaivedVolumes = previous.GetWaivedVolumes()
+		next.HasUnlistedTargets = previous.MayLackTargets() || record.MayLackTargets()
+		others := slices.DeleteFunc(slices.Clone(previous.GetTargetHashes()), func(hash uint64) bool { return slices.Contains(record.GetTargetHashes(), hash) })
+		hashes := append(others, record.GetTargetHashes()...)
+		next.TargetHashes = hashes[max(len(hashes)-maxTargetCount, 0):]
+	}
 	t.backup.Store(next)
 	return nil
+}
+
+// recordWaivedDrop lets a backup tell the drop of volume from the delete of all its files. It precedes the drop's publication.
+func (t transition) recordWaivedDrop(volume *Volume) {
+	if previous := t.backup.Load(); previous != nil && t.version.Get() >= version.Cluster5 && t.areAllDisksLost(volume) {
+		next := proto.CloneOf(previous)
+		next.WaivedVolumes = append(next.WaivedVolumes, volume.ID)
+		t.backup.Store(next)
+	}
+}
+
+// ListIncompleteVolumes returns protocol.ClusterDescription.IncompleteVolumes.
+func (s *State) ListIncompleteVolumes() (ids []uint32) {
+	for id, entry := range s.current.Load().volumes.all() {
+		if volume := entry.ordered.Load(); volume != nil && volume.MayLackFiles && protocol.IsBackedUp(volume.Class.Collection) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // checkCeiling keeps the cluster from using a volume id that a cluster restored from its backup may use too.

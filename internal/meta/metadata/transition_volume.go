@@ -176,6 +176,7 @@ func (t transition) changeVolume(change *VolumeChange) error {
 			return newInvalidError("volume %d cannot be dropped before its seal is final", volume.ID)
 		}
 		t.withdraw(Withdrawal_DROP, volume.ID, 0)
+		t.recordWaivedDrop(volume)
 		volume = nil
 	case VolumeChange_LIMIT_EXPIRY:
 		volume.ExpiryMarks = volume.ExpiryMarks.Limit(max(change.Expiry.GetEndKey(), volume.ExpiryMarks.EndKey()), change.Expiry.GetExpiresAtUnix())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,7 +58,8 @@ func (s *Server) serveDescribeCluster(ctx context.Context, request *protocol.Des
 		Position: s.log.History().GetPosition(), EarliestTimeMs: bounds.Earliest.UnixMilli(), LatestTimeMs: bounds.Latest.UnixMilli(),
 		// In this order, no skipped or reserved id is above the counter for long enough to be read so.
 		SkippedVolumes: s.state.ListSkippedVolumes(), ImportSettings: s.state.ImportSettings(), NextVolume: s.state.NextVolumeID(),
-		Collections: s.state.Collections().List(), Backup: s.state.GetBackupRecord(),
+		Collections: s.state.Collections().List(), Backup: s.state.GetBackupRecord(), ClusterVersion: uint32(s.state.ClusterVersion()),
+		MayLackVolumes: s.state.HasUnseenVolumes() || !s.IsHistoryConfirmed(), IncompleteVolumes: s.state.ListIncompleteVolumes(),
 	}
 	if earlier := request.EarlierPosition; earlier != nil {
 		description.HasDiverged = s.log.History().Compare(earlier) != history.Contained || earlier.LossEpoch != description.Position.GetLossEpoch()
@@ -128,6 +130,7 @@ func (s *Server) serveExportVolume(ctx context.Context, request *protocol.Export
 		}
 	}
 	export.IsDropped = errors.Is(err, metadata.ErrVolumeDropped)
+	export.IsWaived = export.IsDropped && slices.Contains(s.state.GetBackupRecord().GetWaivedVolumes(), request.Volume)
 	bounds, err := s.clock.ReadBounds(ctx)
 	export.LatestTimeMs = bounds.Latest.UnixMilli()
 	return export, err

@@ -1,0 +1,13 @@
+# A backup took a waived volume for deleted files
+
+**Found by** a model tester of the backup.
+
+**Symptom.** After a waiver had dropped a lost volume, runs exited with 0, and erased the last copy of its 13 files.
+
+**Cause.** A dropped volume has no tombstones, and the backup took every drop for the delete of all its files.
+
+**Fix.** The log lists the volumes that were dropped with all disks lost. Their files count as missing, as do those of any drop across a diverged history, or after a loss at cluster version 4.
+
+**Test.** `TestBackupKeepsTheFilesOfAWaivedVolume`, `TestBackupErasesAVolumeWhoseFilesWereDeleted`.
+
+**Cost.** Four bytes of metadata for each waived volume. Where the list cannot tell, an ordinary drop needs a confirmation.

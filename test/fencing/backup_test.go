@@ -1,0 +1,119 @@
+package fencing
+
+import (
+	"math"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/capture"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// runBackup uses a retention of 0.
+func (c *cluster) runBackup(config capture.Config) (*repository.Manifest, error) {
+	source := c.network.listen(c.newAddress())
+	defer source.Close()
+	store, err := client.New(client.Config{Addresses: c.metadataAddresses, LocalAddress: source.Endpoint, SpoolLimit: -1})
+	require.NoError(c.t, err)
+	defer store.Close()
+	config.Cluster, config.Volumes, config.Counters = store, &protocol.VolumeIDRange{First: 1, Last: math.MaxUint32}, new(clusterclient.Counters)
+	config.MassDeletePercent, config.SegmentConcurrency, config.PeerTimeout = 20, 1, time.Minute
+	time.Sleep(time.Second)
+	return capture.Run(c.t.Context(), config)
+}
+
+func (c *cluster) requireBackup(config capture.Config) *repository.Manifest {
+	c.t.Helper()
+	manifest, err := c.runBackup(config)
+	require.NoError(c.t, err)
+	return manifest
+}
+
+func TestBackupReportsUnknownVolumesAndConfirmsNoLossOfTheirFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		existing := capture.Config{Target: targettest.NewMemory(nil), ConfirmsErasure: true}
+		unknownVolume := c.parseVolume(c.saveFiles(1)[0])
+		c.requireBackup(existing)
+		c.replaceAllServers()
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		addedVolume := c.parseVolume(c.saveFiles(1)[0])
+
+		manifest, err := c.runBackup(capture.Config{Target: targettest.NewMemory(nil)})
+		require.ErrorContains(c.t, err, "may lack saved files")
+		require.Equal(c.t, rpc.Unavailable, rpc.CodeOf(err))
+		require.EqualValues(c.t, 1, manifest.FindVolume(addedVolume).GetLiveCount(), "the backup has all other files")
+		for range 3 {
+			manifest, err = c.runBackup(existing)
+			require.ErrorContains(c.t, err, "may lack saved files")
+			require.EqualValues(c.t, 1, manifest.FindVolume(unknownVolume).GetLiveCount())
+		}
+		description, err := protocol.DescribeCluster.Call(c.t.Context(), c.admin, new(protocol.DescribeClusterRequest))
+		require.NoError(c.t, err)
+		require.Zero(c.t, description.Backup.GetStartTimeUnix(), "no backup is complete")
+
+		c.declareLoss()
+		_, err = protocol.AcceptLoss.Call(c.t.Context(), c.admin, &protocol.AcceptLossRequest{Volumes: description.IncompleteVolumes, IsConfirmed: true})
+		require.NoError(c.t, err)
+		require.Contains(c.t, c.requireBackup(existing).ErasureRefusal, "neither saved nor deleted 1 files")
+		require.Empty(c.t, c.requireBackup(existing).ErasureRefusal)
+	})
+}
+
+func TestBackupReportsAVolumeThatMayLackFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		c.powerOff(servers[2])
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		c.declareLoss()
+		_, err := c.runBackup(capture.Config{Target: targettest.NewMemory(nil)})
+		require.ErrorContains(c.t, err, "absent disks may have further files")
+	})
+}
+
+func TestBackupKeepsTheFilesOfAWaivedVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		plain := capture.Config{Target: targettest.NewMemory(nil)}
+		confirming := capture.Config{Target: plain.Target, ConfirmsErasure: true}
+		c.requireBackup(plain)
+		c.replaceAllServers()
+		c.declareLoss()
+		require.NotEmpty(c.t, c.requireBackup(plain).ErasureRefusal)
+		require.Empty(c.t, c.requireBackup(confirming).ErasureRefusal)
+
+		require.NoError(c.t, c.tryAcceptLoss(id))
+		for range 3 {
+			manifest := c.requireBackup(plain)
+			require.Contains(c.t, manifest.ErasureRefusal, "neither saved nor deleted 1 files")
+			require.EqualValues(c.t, 1, manifest.FindVolume(c.parseVolume(id)).GetLiveCount())
+		}
+		require.Empty(c.t, c.requireBackup(confirming).ErasureRefusal)
+		require.Nil(c.t, c.requireBackup(plain).FindVolume(c.parseVolume(id)))
+	})
+}
+
+func TestBackupErasesAVolumeWhoseFilesWereDeleted(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+		c.requireBackup(config)
+		c.sealImmediately(id)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.waitUntil("the volume is dropped", func() bool {
+			time.Sleep(5 * time.Second)
+			export, err := protocol.ExportVolume.Call(c.t.Context(), c.admin, &protocol.ExportVolumeRequest{Volume: c.parseVolume(id)})
+			return err == nil && export.IsDropped
+		})
+		require.Empty(c.t, c.requireBackup(config).ErasureRefusal)
+		require.Nil(c.t, c.requireBackup(config).FindVolume(c.parseVolume(id)))
+	})
+}
