@@ -124,7 +124,7 @@ type destination struct {
 	locations []Location
 	replicas  []*rpc.Client
 	expiresAt time.Time
-	// assignedAt is on the client's clock.
+	// assignedAt is the start of the call, on the client's clock. A pause can delay the reply without a bound.
 	assignedAt time.Time
 	// firstKey and abandonTokens are as in protocol.AssignedRun.
 	firstKey      uint32
@@ -215,13 +215,14 @@ func (c *Client) serveWaiters(waiters []chan assignResult) {
 // assignMany assigns between 1 and count ids.
 func (c *Client) assignMany(count int) ([]target, error) {
 	request := &protocol.AssignRequest{IdCount: uint32(min(count, maxIDsPerCall)), BatchCount: 1}
+	startTime := time.Now()
 	response, err := c.callAssign(c.ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	targets := make([]target, 0, request.IdCount)
 	for _, run := range response.Runs {
-		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0), assignedAt: time.Now()}
+		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0), assignedAt: startTime}
 		shared.firstKey, shared.abandonTokens = run.FirstKey, run.AbandonTokens
 		shared.replicas = c.connect(shared.locations)
 		if c.locations.get(run.Volume) == nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 )
 
@@ -15,7 +16,7 @@ const (
 	prefetchPeriod = 50 * time.Millisecond
 	// minPrefetchCount is the demand per period below which every upload assigns its own id.
 	minPrefetchCount = 8
-	// maxPrefetchedAge bounds how long uploads go to a volume that gets no more assigns.
+	// maxPrefetchedAge bounds how long uploads go to a volume that gets no more assigns, and use a replaced ttl or a revoked token.
 	maxPrefetchedAge = timeouts.Prefetch
 )
 
@@ -56,7 +57,7 @@ func (p *prefetcher) take(now time.Time) (next target, fetchCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.ready) > 0 && next.destination == nil {
-		if now.Sub(p.ready[0].assignedAt) < maxPrefetchedAge {
+		if async.ComputeMaxAge(p.ready[0].assignedAt, now) < maxPrefetchedAge {
 			next = p.ready[0]
 		} else if p.onDrop != nil {
 			p.onDrop(p.ready[0])

@@ -190,7 +190,7 @@ func parseFileInfo(response *http.Response) (info FileInfo, start int64) {
 	if header.Get(protocol.GuessedTypeHeader) == "" {
 		info.ContentType = header.Get("Content-Type")
 	}
-	if header.Get(protocol.CollectionCacheHeader) != "" {
+	if info.CacheControl = header.Get(protocol.CollectionCacheHeader); info.CacheControl == "true" { // From release 0.4.0.
 		info.CacheControl = header.Get("Cache-Control")
 	}
 	if disposition := header.Get("Content-Disposition"); disposition != "" {

@@ -17,7 +17,7 @@ type Backend interface {
 	// OpenFile authorizes a read, and opens a saved file. expected is what the request will probably read, and may exceed the file.
 	// A DELETE has passed AuthorizeDelete, and gets no content.
 	OpenFile(r *http.Request, id fileid.ID, expected Range) (File, error)
-	// AuthorizeDelete returns the context for DeleteFile, if the request may delete the file.
+	// AuthorizeDelete returns the context for OpenFile and DeleteFile, if the request may delete the file.
 	AuthorizeDelete(r *http.Request, id fileid.ID) (context.Context, error)
 	// DeleteFile returns the size of the file, or 0 if no copy is left.
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)

@@ -21,6 +21,8 @@ type Handler struct {
 	Metrics       *Metrics
 	// CacheControl is a result of NewCacheControl.
 	CacheControl []string
+	// CacheMaxAge is its argument.
+	CacheMaxAge time.Duration
 }
 
 // fileRequest is an HTTP request for a file.
@@ -73,6 +75,7 @@ func (h *Handler) serveDelete(w http.ResponseWriter, r fileRequest) (int64, erro
 	if err != nil {
 		return 0, err
 	}
+	r.Request = r.WithContext(ctx) // The conditions read the file in the name of the same caller.
 	if isMet, err := h.checkConditions(r); err != nil {
 		return 0, err
 	} else if !isMet {

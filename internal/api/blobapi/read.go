@@ -104,9 +104,18 @@ func (h *Handler) setFileHeaders(header http.Header, r fileRequest, info *FileIn
 		header[protocol.GuessedTypeHeader] = trueValue
 	}
 	if info.CacheControl != "" {
-		header["Cache-Control"], header[protocol.CollectionCacheHeader] = []string{info.CacheControl}, trueValue
+		header["Cache-Control"], header[protocol.CollectionCacheHeader] = h.resolveCacheControl(info.CacheControl), []string{info.CacheControl}
 	}
 	DisableScripts(header, contentType)
+}
+
+// resolveCacheControl applies this node's setting if the file's collection has none.
+func (h *Handler) resolveCacheControl(ofFile string) []string {
+	limit, hasLimit := protocol.FindCacheLimit(ofFile)
+	if !hasLimit {
+		return []string{ofFile}
+	}
+	return NewCacheControl(min(h.CacheMaxAge, limit))
 }
 
 // DisableScripts adds the headers that keep a browser from running content of this type as a page of the server's origin.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
@@ -47,7 +48,9 @@ type authorizer struct {
 
 type verifiedCaller struct {
 	rpc.Caller
-	expiresAt time.Time
+	// startTime precedes the call that verified the token.
+	startTime time.Time
+	lifetime  time.Duration
 }
 
 type verification struct {
@@ -130,7 +133,7 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) (rpc.Cal
 	cached := a.verified[key]
 	a.mutex.RUnlock()
 	now := time.Now()
-	if now.Before(cached.expiresAt) {
+	if async.ComputeMaxAge(cached.startTime, now) < cached.lifetime {
 		return cached.Caller, nil
 	}
 	response, err := callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope), EnforcesCollections: true})
@@ -144,7 +147,7 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) (rpc.Cal
 		clear(a.verified)
 	}
 	caller := rpc.Caller{Name: response.CallerName, Collections: response.Collections}
-	a.verified[key] = verifiedCaller{caller, now.Add(min(verificationLifetime, time.Duration(response.RemainingMilliseconds)*time.Millisecond))}
+	a.verified[key] = verifiedCaller{caller, now, min(verificationLifetime, time.Duration(response.RemainingMilliseconds)*time.Millisecond)}
 	return caller, nil
 }
 

@@ -95,7 +95,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,
-		Metrics: blobapi.NewMetrics(environment.Metrics, "gateway"), CacheControl: blobapi.NewCacheControl(config.CacheMaxAge),
+		Metrics: blobapi.NewMetrics(environment.Metrics, "gateway"), CacheControl: blobapi.NewCacheControl(config.CacheMaxAge), CacheMaxAge: config.CacheMaxAge,
 	}
 	promauto.With(environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_gateway_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",

@@ -9,6 +9,12 @@ import (
 // renewalDivisor starts a renewal after this fraction of the lifetime, so that regular callers never wait for one.
 const renewalDivisor = 4
 
+// ComputeMaxAge returns the age of a cached value, whose startTime precedes the call that fetched it.
+// The monotonic clock stops while a machine is suspended, so the wall clock counts if it has advanced further.
+func ComputeMaxAge(startTime, now time.Time) time.Duration {
+	return max(now.Sub(startTime), now.Round(0).Sub(startTime))
+}
+
 // Lease caches a value for a fixed time from the start of the call that fetched it. It is
 // safe for concurrent use, and has no goroutine while it has no callers.
 type Lease[T any] struct {
@@ -50,9 +56,8 @@ func (l *Lease[T]) TryGet() (value T, age time.Duration, found bool) {
 	if current == nil {
 		return value, 0, false
 	}
-	// The monotonic clock stops while a machine is suspended, so the wall clock also ends a lease.
 	age = now.Sub(current.startTime)
-	if max(age, now.Round(0).Sub(current.startTime)) >= l.lifetime {
+	if ComputeMaxAge(current.startTime, now) >= l.lifetime {
 		return value, 0, false
 	}
 	if age >= l.lifetime/renewalDivisor && !l.isRenewing.Load() && !l.isRenewing.Swap(true) {

@@ -1,6 +1,12 @@
 package protocol
 
-import "github.com/mosaic-lens/smalti/internal/net/rpc"
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
 
 // The reserved collections. They are private, and exist in every cluster from version 4 on.
 const (
@@ -17,7 +23,7 @@ const (
 	ReservedCollectionHeader = "Smalti-Reserved-Collection"
 	// ScanHeader, with the value "true", is GetRequest.IsScan in an HTTP read.
 	ScanHeader = "Smalti-Scan"
-	// CollectionCacheHeader is in the reply to a read whose Cache-Control follows from its collection, not from a node's setting.
+	// CollectionCacheHeader is FileInfo.CacheControl in the reply to an HTTP read.
 	CollectionCacheHeader = "Smalti-Collection-Cache"
 )
 
@@ -44,4 +50,23 @@ var PersistExpiry = rpc.Declare[PersistExpiryRequest, Empty](437, "PersistExpiry
 // majority of the metadata nodes can tell whether such a file may still be read.
 func (x *Volume) RequiresLog() bool {
 	return x.GetClass().GetIsPrivate() || x.GetClass().GetTtlSeconds() > 0 || len(x.GetExpiryMarks()) > 0
+}
+
+// cacheLimitDirective extends a Cache-Control header between nodes. A cache ignores it.
+const cacheLimitDirective = ", smalti-limit="
+
+// AppendCacheLimit marks cacheControl as following from one node's setting. The node that
+// replies to the user replaces it with its own setting, but at most limit.
+func AppendCacheLimit(cacheControl string, limit time.Duration) string {
+	return cacheControl + cacheLimitDirective + strconv.FormatInt(int64(limit/time.Second), 10)
+}
+
+// FindCacheLimit returns the limit of AppendCacheLimit.
+func FindCacheLimit(cacheControl string) (limit time.Duration, found bool) {
+	_, text, found := strings.Cut(cacheControl, cacheLimitDirective)
+	if !found {
+		return 0, false
+	}
+	seconds, _ := strconv.ParseInt(text, 10, 64) // A malformed limit permits no caching.
+	return time.Duration(seconds) * time.Second, true
 }

@@ -131,8 +131,26 @@ func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypoo
 	return nil, rpc.Errorf(rpc.Unavailable, "no volume is writable yet")
 }
 
+// checkAssigner enforces the caller's limits, and keeps all but its owners from writing to a reserved collection.
+func checkAssigner(ctx context.Context, collectionName string) error {
+	caller, err := rpc.IdentifyCaller(ctx)
+	if err != nil {
+		return err
+	}
+	requiredRole := rpc.RoleAssigner
+	if collectionName == protocol.IndexCollection {
+		requiredRole = rpc.RoleNode
+	} else if collection.IsReserved(collectionName) {
+		requiredRole = rpc.RoleClient // Such a caller also writes the rows that own the files.
+	}
+	if err := caller.CheckCollection(collectionName); err != nil || caller.Role >= requiredRole {
+		return err
+	}
+	return rpc.Errorf(rpc.PermissionDenied, "the reserved collection %q needs the role %s; %s has the role %s", collectionName, requiredRole, caller.Name, caller.Role)
+}
+
 func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignRequest) (*protocol.AssignResponse, error) {
-	if err := rpc.CheckCollection(ctx, request.Collection); err != nil {
+	if err := checkAssigner(ctx, request.Collection); err != nil {
 		return nil, err
 	}
 	batchCount := max(1, request.BatchCount)

@@ -2,12 +2,14 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -57,8 +60,6 @@ type Log struct {
 	batches      async.Coalescer[batch]
 	pendingBytes atomic.Int64
 	failureCount prometheus.Counter
-	// mayEndInLine is set after a failed write. Only writeBatch uses it.
-	mayEndInLine bool
 }
 
 func newLog(write func([]byte) error, registerer prometheus.Registerer) *Log {
@@ -71,23 +72,69 @@ func newLog(write func([]byte) error, registerer prometheus.Registerer) *Log {
 
 // NewStreamLog returns a log whose callers wait for output, but continue if it is blocked or closed.
 func NewStreamLog(output io.Writer, registerer prometheus.Registerer) *Log {
-	return newLog(func(lines []byte) error {
-		_, err := output.Write(lines)
+	return newLog((&streamWriter{output: output}).writeLines, registerer)
+}
+
+// streamWriter keeps the lines that it could not write, since their requests have continued, and writes them before the next.
+type streamWriter struct {
+	output  io.Writer
+	backlog []byte
+}
+
+func (w *streamWriter) writeLines(lines []byte) error {
+	if len(w.backlog) >= maxPendingBytes {
+		if err := w.writeBacklog(); err != nil {
+			return err
+		}
+	}
+	w.backlog = append(w.backlog, lines...)
+	return w.writeBacklog()
+}
+
+func (w *streamWriter) writeBacklog() error {
+	writtenCount, err := w.output.Write(w.backlog)
+	if err == nil {
+		w.backlog = nil
+		return nil
+	}
+	// The output may end inside a line, so the next write starts with a newline and repeats that line.
+	if w.backlog = w.backlog[bytes.LastIndexByte(w.backlog[:writtenCount], '\n')+1:]; !bytes.HasPrefix(w.backlog, []byte{'\n'}) {
+		w.backlog = append([]byte{'\n'}, w.backlog...)
+	}
+	return err
+}
+
+// appendToFile syncs lines, and the directory entry of a new file. It first ends a line that a failed write has left incomplete.
+func appendToFile(path string, lines []byte) (err error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
 		return err
-	}, registerer)
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	lastByte := []byte{'\n'}
+	if info.Size() == 0 {
+		err = vfs.OS{}.SyncDir(filepath.Dir(path))
+	} else if len(lines) > 0 {
+		_, err = file.ReadAt(lastByte, info.Size()-1)
+	}
+	if err != nil {
+		return err
+	}
+	if lastByte[0] != '\n' {
+		lines = append([]byte{'\n'}, lines...)
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Sync())
 }
 
 // OpenFileLog returns a log whose callers fail unless their records are synced. It opens path
 // for each batch, so a rotation only renames the file. Only its owner can read the file, because it has file ids.
 func OpenFileLog(path string, registerer prometheus.Registerer) (*Log, error) {
-	l := newLog(func(lines []byte) error {
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = file.Write(lines)
-		return errors.Join(err, file.Sync(), file.Close())
-	}, registerer)
+	l := newLog(func(lines []byte) error { return appendToFile(path, lines) }, registerer)
 	l.isRequired = true
 	if err := l.write(nil); err != nil {
 		return nil, fmt.Errorf("--audit-log: %w", err)
@@ -152,13 +199,9 @@ func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {
 }
 
 func (l *Log) writeBatch(b *batch) {
-	lines := b.lines
-	if l.mayEndInLine {
-		lines = append([]byte{'\n'}, lines...)
-	}
-	err := l.write(lines)
+	err := l.write(b.lines)
 	l.pendingBytes.Add(-int64(len(b.lines)))
-	if l.mayEndInLine = err != nil; err != nil {
+	if err != nil {
 		l.failureCount.Add(float64(len(b.callbacks)))
 	}
 	for _, callback := range b.callbacks {

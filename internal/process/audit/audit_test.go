@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -40,5 +42,44 @@ func TestBlockedStreamBoundsDelayAndMemory(t *testing.T) {
 			require.LessOrEqual(t, time.Since(startTime), timeouts.Ping)
 		}
 		require.Less(t, log.pendingBytes.Load(), int64(maxPendingBytes+2*len(event.Key)))
+	})
+}
+
+func TestRecordAfterARestartStartsANewLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	require.NoError(t, os.WriteFile(path, []byte(`{"time":"20`), 0o600))
+	log, err := OpenFileLog(path, prometheus.NewRegistry())
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, log.Record(t.Context(), Event{Action: "DeleteFile"}))
+	}
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Regexp(t, `^{"time":"20\n({"time":[^{\n]*"DeleteFile"}\n){2}$`, string(text))
+}
+
+// limitedOutput fails once it has capacity bytes.
+type limitedOutput struct {
+	text     []byte
+	capacity int
+}
+
+func (o *limitedOutput) Write(content []byte) (int, error) {
+	count := min(len(content), o.capacity-len(o.text))
+	if o.text = append(o.text, content[:count]...); count < len(content) {
+		return count, io.ErrShortWrite
+	}
+	return count, nil
+}
+
+func TestStreamWritesSkippedRecordsOnceItWorksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		output := &limitedOutput{capacity: 10}
+		log := NewStreamLog(output, prometheus.NewRegistry())
+		require.NoError(t, log.Record(t.Context(), Event{Action: "First"}))
+		require.NoError(t, log.Record(t.Context(), Event{Action: "Second"}))
+		output.capacity = 1 << 20
+		require.NoError(t, log.Record(t.Context(), Event{Action: "Third"}))
+		require.Regexp(t, `^.{10}\n{"time".*"First"}\n{"time".*"Second"}\n{"time".*"Third"}\n$`, string(output.text))
 	})
 }

@@ -183,7 +183,8 @@ func (s *Server) formatCacheControl(class *protocol.VolumeClass, validUntil, now
 		if validUntil.IsZero() && class.GetTtlSeconds() == 0 {
 			return ""
 		}
-		maxAge = s.config.CacheMaxAge
+		limit := max(0, validUntil.Sub(now)).Truncate(time.Second)
+		return protocol.AppendCacheLimit(blobapi.NewCacheControl(min(s.config.CacheMaxAge, limit))[0], limit)
 	}
 	if !validUntil.IsZero() || class.GetTtlSeconds() != 0 {
 		maxAge = min(maxAge, max(0, validUntil.Sub(now))).Truncate(time.Second)

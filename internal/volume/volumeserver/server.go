@@ -86,7 +86,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.redirector = httpapi.Redirector{Auth: environment.Auth}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics,
-		CacheControl: blobapi.NewCacheControl(config.CacheMaxAge),
+		CacheControl: blobapi.NewCacheControl(config.CacheMaxAge), CacheMaxAge: config.CacheMaxAge,
 	}
 	witness := new(history.Witness)
 	s.session = metaclient.New(metaclient.Config{
