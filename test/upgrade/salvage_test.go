@@ -38,7 +38,7 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 				var record salvage.Record
 				require.NoError(t, json.Unmarshal([]byte(line), &record))
 				if record.State == salvage.Incomplete {
-					require.Contains(t, record.Error, ".index: file does not exist")
+					require.Regexp(t, `\.index: file does not exist|no record of a clean shutdown|release 0\.1\.0 has no catalog`, record.Error)
 				} else {
 					records[[2]uint32{record.Volume, record.Key}] = record
 				}
@@ -61,6 +61,7 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 				if hasSecrets := !strings.Contains(archive, "0.1.0"); hasSecrets {
 					require.Equal(t, id, record.ID)
 				}
+				require.Equal(t, salvage.Saved, record.State, id)
 				content, err := os.ReadFile(record.Path)
 				require.NoError(t, err, id)
 				isEqual := string(content) == generateContent(size)

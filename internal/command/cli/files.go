@@ -100,8 +100,9 @@ func (c *GetCommand) Run(ctx context.Context) error {
 
 // RemoveCommand is "smalti rm".
 type RemoveCommand struct {
-	IDs  []string `arg:"" name:"fid" sep:"none" help:"File ids, or - to read one from each line of standard input."`
-	JSON bool     `help:"Print one JSON object for each deleted file."`
+	IDs      []string `arg:"" optional:"" name:"fid" sep:"none" help:"File ids, or - to read one from each line of standard input."`
+	Manifest string   `env:"-" type:"rawpath" placeholder:"FILE" help:"Repeat the deletes in this manifest of smalti salvage, instead of deleting ids."`
+	JSON     bool     `help:"Print one JSON object for each deleted file."`
 	config.Connection
 }
 
@@ -117,6 +118,11 @@ Examples:
 
 // Run deletes the files.
 func (c *RemoveCommand) Run(ctx context.Context) error {
+	if (c.Manifest == "") == (len(c.IDs) == 0) {
+		return rpc.Errorf(rpc.InvalidArgument, `expected either "<fid> ..." or --manifest`)
+	} else if c.Manifest != "" {
+		return c.repeatSalvagedDeletes(ctx)
+	}
 	store, err := openClient(&c.Connection)
 	if err != nil {
 		return err

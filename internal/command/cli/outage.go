@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // errFileUnavailable accompanies a client.ErrUnavailable that other files need not share.
@@ -25,6 +27,11 @@ type outageTracker struct {
 	failureCounts sync.Map
 }
 
+// isRecordedDelete reports whether err is that of a delete which has taken effect, and is not yet on two replicas.
+func isRecordedDelete(err error) bool {
+	return err != nil && strings.Contains(err.Error(), protocol.RecordedMarker)
+}
+
 // processFile calls process, which reads or deletes id. In a volume that has just failed, it waits
 // only for timeouts.Promised, and not for the client's retry timeout.
 func (t *outageTracker) processFile(ctx context.Context, id fileid.ID, process func() error) (err error) {
@@ -37,6 +44,11 @@ func (t *outageTracker) processFile(ctx context.Context, id fileid.ID, process f
 		if err = process(); !errors.Is(err, client.ErrUnavailable) {
 			t.failureCounts.Delete(id.Volume)
 			return err
+		}
+		// The delete has taken effect, as the next ones will, although the reads of its volume may get 503.
+		if isRecordedDelete(err) {
+			t.failureCounts.Delete(id.Volume)
+			return fmt.Errorf("%w: %w", errFileUnavailable, err)
 		}
 	}
 	// A majority of the metadata nodes answers that volume 0 does not exist.

@@ -30,11 +30,12 @@ const (
 
 // PutCommand is "smalti put".
 type PutCommand struct {
-	Paths       []string `arg:"" name:"path" type:"rawpath" help:"Files, directories, or - for standard input."`
+	Paths       []string `arg:"" optional:"" name:"path" type:"rawpath" help:"Files, directories, or - for standard input."`
 	Name        string   `env:"-" help:"Name to store. Default: the file's base name."`
 	ContentType string   `env:"-" placeholder:"TYPE" help:"Media type to store. Default: by the name's extension."`
 	Collection  string   `env:"-" placeholder:"NAME" help:"Collection of the files."`
 	TTL         seconds  `name:"ttl" env:"-" placeholder:"DURATION" help:"Delete the files after this time, such as 90s or 30d."`
+	Manifest    string   `env:"-" type:"rawpath" placeholder:"FILE" help:"Upload the files in this manifest of smalti salvage, with their collections and expiry times, instead of paths."`
 	Parallel    int      `default:"512" help:"Most uploads in flight."`
 	JSON        bool     `help:"Print one JSON object for each file."`
 	config.Connection
@@ -62,6 +63,11 @@ type source struct {
 func (c *PutCommand) Run(ctx context.Context) error {
 	if c.Parallel < 1 {
 		return rpc.Errorf(rpc.InvalidArgument, "--parallel is %d, expected at least 1", c.Parallel)
+	}
+	if (c.Manifest == "") == (len(c.Paths) == 0) {
+		return rpc.Errorf(rpc.InvalidArgument, `expected either "<path> ..." or --manifest`)
+	} else if c.Manifest != "" {
+		return c.uploadSalvagedFiles(ctx)
 	}
 	if index := slices.Index(c.Paths, "-"); index >= 0 && slices.Contains(c.Paths[index+1:], "-") {
 		return rpc.Errorf(rpc.InvalidArgument, "the path - is given twice, but standard input can be read only once")

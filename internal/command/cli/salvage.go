@@ -33,12 +33,13 @@ type SalvageCommand struct {
 func (*SalvageCommand) Help() string {
 	return `It needs no cluster, and changes nothing in the data directories. Name all of them in one command, so that the deletes on each apply to the copies on the others.
 
-Each line has a state, the file id, the exported path, the media type and the name. The states are saved, unproven (maybe a failed upload), damaged, incomplete (further files may be missing), deleted, dropped (a whole volume) and tombstoned (maybe by an importer; do not repeat such a delete). A disk lacks the deletes that followed its last run.
+Each line has a state, the file id, the exported path, the media type and the name. The states are saved, unproven (maybe a failed upload), unconfirmed (maybe deleted or expired), internal (of S3 or of an import), expired, damaged, incomplete (further files may be missing), deleted, dropped (a whole volume) and tombstoned (maybe not by a client). A disk lacks the deletes that followed its last run.
 
 Examples:
 
     smalti salvage /mnt/disk1 /mnt/disk2 --output /srv/salvaged
-    smalti salvage --list /mnt/disk1 | awk '$1 == "deleted" {print $2}' | smalti rm -`
+    smalti rm --manifest /srv/salvaged/manifest.jsonl
+    smalti put --manifest /srv/salvaged/manifest.jsonl`
 }
 
 // Run fails if any file is damaged or may be missing, after it has exported the others.
@@ -67,8 +68,9 @@ func (c *SalvageCommand) Run(ctx context.Context) (err error) {
 	case err != nil:
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Files: %d saved, %d unproven, %d deleted, %d tombstoned. Dropped volumes: %d.\n",
-		counts[salvage.Saved], counts[salvage.Unproven], counts[salvage.Deleted], counts[salvage.Tombstoned], counts[salvage.Dropped])
+	fmt.Fprintf(os.Stderr, "Files: %d saved, %d unproven, %d unconfirmed, %d internal, %d expired, %d deleted, %d tombstoned. Dropped volumes: %d.\n",
+		counts[salvage.Saved], counts[salvage.Unproven], counts[salvage.Unconfirmed], counts[salvage.Internal], counts[salvage.Expired],
+		counts[salvage.Deleted], counts[salvage.Tombstoned], counts[salvage.Dropped])
 	if counts[salvage.Damaged]+counts[salvage.Incomplete] > 0 {
 		return fmt.Errorf("damaged or missing files: %d; disks and replicas that may lack further files: %d; their lines have the causes",
 			counts[salvage.Damaged], counts[salvage.Incomplete])
@@ -104,7 +106,7 @@ func exportWithManifest(ctx context.Context, config salvage.Config, outputDirect
 }
 
 func (c *SalvageCommand) printRecord(record salvage.Record) (err error) {
-	id := cmp.Or(record.ID, fmt.Sprintf("volume-%d-key-%d", record.Volume, record.Key))
+	id := getSalvagedName(record)
 	switch {
 	case c.JSON:
 		return printJSON(record)
@@ -114,7 +116,7 @@ func (c *SalvageCommand) printRecord(record salvage.Record) (err error) {
 		_, err = fmt.Printf("%s\tvolume-%d\t%s\n", record.State, record.Volume, quoteText(record.Error))
 	case record.State == salvage.Dropped:
 		_, err = fmt.Printf("%s\tvolume-%d\n", record.State, record.Volume)
-	case record.State == salvage.Deleted:
+	case record.State == salvage.Deleted, record.State == salvage.Expired:
 		_, err = fmt.Printf("%s\t%s\n", record.State, id)
 	default:
 		_, err = fmt.Printf("%s\t%s\t%s\t%s\t%s\n", record.State, id, quoteText(record.Path), quoteText(record.ContentType), quoteText(record.Name))

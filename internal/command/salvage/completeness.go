@@ -12,7 +12,10 @@ import (
 
 // checkCatalog fails if a whole replica could be missing from d without a trace.
 func (d disk) checkCatalog() error {
-	if d.catalog.HasDamage() || d.catalog.IsEmpty() && !d.HasFirstFormat() {
+	if d.catalog.IsEmpty() && d.HasFirstFormat() {
+		return errors.New("a disk of release 0.1.0 has no catalog, so nothing shows which replicas it had")
+	}
+	if d.catalog.HasDamage() || d.catalog.IsEmpty() {
 		return errors.New(`the file "volumes" is missing or damaged, so nothing shows which replicas the disk had`)
 	}
 	return nil
@@ -21,7 +24,7 @@ func (d disk) checkCatalog() error {
 // addIndexEvidence adds the keys that an index on d names.
 func (v *volume) addIndexEvidence(d disk, evidence storage.ReplicaEvidence) {
 	v.expectedKeys.AddAll(evidence.Stored)
-	v.indexedTombstones.AddAll(evidence.Deleted)
+	v.tombstones.AddAll(evidence.Deleted)
 	v.addGap(d, evidence.Gap)
 	if !d.catalog.HasVolume(v.id) && !d.HasFirstFormat() && d.checkCatalog() == nil {
 		v.addGap(d, errors.New(`the file "volumes" lacks this volume, so it is truncated or older than the data files`))
@@ -45,6 +48,11 @@ func (v *volume) addCatalogEvidence(d disk, entry *catalog.Entry) {
 		case entry.SavedKeys != nil && bitmap.Bitmap(entry.SavedKeys.Bitmap).Count() == 0: // A rebuild also seals the volumes without a file.
 		case evidence.IsEmpty && entry.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED && !entry.Volume.GetImport().GetIsArchive():
 			v.addGap(d, fmt.Errorf("replica %v of a sealed volume has neither a record nor an index", id))
+		case d.isShutDown || entry.VerifiedReplica == member.Id || entry.Volume.GetImport().GetIsArchive():
+		case entry.SavedKeys != nil:
+			v.expectedKeys.AddAll(entry.SavedKeys.Bitmap)
+		case evidence.Gap == nil: // Otherwise addIndexEvidence reports the replica.
+			v.addGap(d, fmt.Errorf("the disk has no record of a clean shutdown, so nothing shows that replica %v has its last files", id))
 		}
 		v.expectedKeys.AddAll(bitmap.New(d.catalog.ListMarkedKeys(v.id)))
 		for key := range entry.PinnedDigests {

@@ -16,6 +16,8 @@ type storedCopy struct {
 	storage.FileInfo
 	// source names its location in an error.
 	source string
+	// replicaID is 0 in a stripe.
+	replicaID uint32
 	// isCommitted is set if that location takes only committed content, or was verified.
 	isCommitted bool
 	// readContent verifies the checksums. An error that is not of output is a sourceError.
@@ -36,7 +38,7 @@ func (v *volume) listCopies(ctx context.Context, key uint32) (copies []storedCop
 		}
 		copies = append(copies, storedCopy{
 			FileInfo: info, source: r.Disk().Directory(), readContent: func(output io.Writer) error { return r.readContent(output, key) },
-			isCommitted: !replicaset.IsInitial(r.ID().Replica) || r.catalog.IsVerified(v.id, r.ID().Replica),
+			replicaID: r.ID().Replica, isCommitted: !replicaset.IsInitial(r.ID().Replica) || r.catalog.IsVerified(v.id, r.ID().Replica),
 		})
 	}
 	for _, s := range v.stripes {

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,46 +9,58 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
-// exporter exports one volume.
-type exporter struct {
-	*volume
+// destination takes the contents and the records.
+type destination struct {
 	outputDirectory string
 	report          func(Record) error
 }
 
-func (e *exporter) exportVolume(ctx context.Context, volumes []*volume) error {
+// exporter exports one volume.
+type exporter struct {
+	*volume
+	destination
+	// imported is nil unless it is an import volume.
+	imported *importedVolume
+}
+
+func (e *exporter) exportVolume(ctx context.Context) error {
+	isReserved := collection.IsReserved(e.getClass().GetCollection())
 	if e.isDropped && e.areDeletesFromClients() {
-		return e.report(Record{State: Dropped, Volume: e.id})
+		return e.report(Record{State: Dropped, Volume: e.id, Secret: []byte(e.secret)})
 	}
-	importedIDs, recordedDeletes := e.loadImportedIDs(ctx, volumes), e.listRecordedDeletes()
-	for _, id := range recordedDeletes {
-		if err := e.report(Record{State: Deleted, ID: id, Volume: e.id}); err != nil {
+	for _, gap := range e.gaps {
+		if err := e.report(Record{State: Incomplete, Volume: e.id, Error: gap}); err != nil {
 			return err
 		}
 	}
-	keys, tombstones, err := e.listKeys()
-	if err != nil {
-		return err
-	}
-	for key := range keys.Keys() {
-		record := Record{ID: importedIDs[key], Volume: e.id, Key: key}
-		if e.newest != nil && e.newest.Import == nil {
-			record.ID = e.formatFileName(key)
-		}
-		switch _, isReported := slices.BinarySearch(recordedDeletes, record.ID); {
-		case isReported:
-		case tombstones.Contains(key) && e.areDeletesFromClients():
+	for key := range e.expectedKeys.Keys() {
+		var err error
+		switch record, hasTombstone := e.describeFile(key), e.isDropped || e.tombstones.Contains(key); {
+		case e.imported != nil && e.imported.deletedIDs[record.ID]: // exportImport has reported it.
+		case hasTombstone && isReserved:
+			record.State = Tombstoned
+			err = e.report(record)
+		case hasTombstone && e.areDeletesFromClients():
 			record.State = Deleted
 			err = e.report(record)
+		case record.ExpiresAt != 0 && record.ExpiresAt <= time.Now().Unix():
+			record.State = Expired
+			err = e.report(record)
+		case hasTombstone:
+			record.State = Tombstoned
+			err = e.exportFile(ctx, record)
 		default:
-			err = e.exportFile(ctx, record, tombstones.Contains(key))
+			record.State, record.Error = e.findRestriction(record)
+			err = e.exportFile(ctx, record)
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -56,50 +69,60 @@ func (e *exporter) exportVolume(ctx context.Context, volumes []*volume) error {
 	return nil
 }
 
-// listKeys returns the keys that any evidence names, and those that have a tombstone. It reports why there may be others.
-func (e *exporter) listKeys() (keys, tombstones bitmap.Bitmap, err error) {
-	keys.AddAll(e.expectedKeys)
-	tombstones.AddAll(e.indexedTombstones)
-	gaps := slices.Clone(e.gaps)
-	for _, r := range e.replicas {
-		stored, deleted, damage := r.ListAllKeys()
-		keys.AddAll(stored)
-		tombstones.AddAll(deleted)
-		if damage != nil {
-			gaps = append(gaps, describeDamage(r, damage))
-		}
+// getClass prefers that of the import, which may have been set after this disk's last state of the volume.
+func (e *exporter) getClass() *protocol.VolumeClass {
+	if e.imported != nil && e.imported.class != nil {
+		return e.imported.class
 	}
-	for _, gap := range gaps {
-		err = errors.Join(err, e.report(Record{State: Incomplete, Volume: e.id, Error: gap}))
+	return e.newest.GetClass()
+}
+
+// describeFile returns what the catalogs and the map have of key.
+func (e *exporter) describeFile(key uint32) Record {
+	record := Record{Volume: e.id, Key: key}
+	if e.imported != nil {
+		record.ID = e.imported.ids[protocol.PackFile(e.id, key)]
+	} else if e.newest != nil {
+		record.ID = e.formatFileName(key)
 	}
-	// Only the catalog tells a later delete of a disputed key from its void tombstone.
-	tombstones = tombstones.Subtract(bitmap.New(e.newest.GetDisputedKeys()))
-	for _, entry := range e.entries {
-		tombstones.AddAll(entry.Deleted)
+	if class := e.getClass(); e.newest != nil || e.precedesCatalogs {
+		record.Collection, record.IsPrivate, record.TTLSeconds = collection.FormatName(class.GetCollection()), class.GetIsPrivate(), class.GetTtlSeconds()
+		record.ExpiresAt, _ = collection.Marks(e.newest.GetExpiryMarks()).FindExpiry(key)
 	}
-	keys.AddAll(tombstones)
-	return keys, tombstones, err
+	return record
+}
+
+// findRestriction returns the state of a file that must not be uploaded as it is, with the cause, or no state.
+func (e *exporter) findRestriction(record Record) (state State, cause string) {
+	switch isUnmapped := e.imported != nil && record.ID == ""; {
+	case collection.IsReserved(record.Collection), isUnmapped && e.imported.hasLastMap:
+		return Internal, ""
+	case isUnmapped:
+		return Unconfirmed, "no directory has the last map of its import, so it has no id"
+	case e.lacksDeletes || e.imported != nil && e.imported.lacksDeletes:
+		return Unconfirmed, "no directory has all deletes of its volume"
+	case record.TTLSeconds != 0 && record.ExpiresAt == 0:
+		return Unconfirmed, "its volume has a ttl, and no directory has its expiry"
+	}
+	return "", ""
 }
 
 func describeDamage(r replica, damage error) string {
 	return fmt.Sprintf("%s: %v", r.Disk().Directory(), damage)
 }
 
-// exportFile exports the saved content of record's key or, without a proof, each distinct content.
-func (e *exporter) exportFile(ctx context.Context, record Record, hasTombstone bool) error {
+// exportFile exports the saved content of record's key or, without a proof, each distinct content. It keeps a state that record has.
+func (e *exporter) exportFile(ctx context.Context, record Record) error {
 	for _, r := range e.replicas {
 		r.RetainFile(record.Key)
 		defer r.ReleaseFile(record.Key)
 	}
 	copies, lastDamage := e.listCopies(ctx, record.Key)
-	record.State = Unproven
-	if index := slices.IndexFunc(copies, func(c storedCopy) bool { return e.isSavedContent(record.Key, c) }); index >= 0 {
+	if index := slices.IndexFunc(copies, func(c storedCopy) bool { return e.isSavedContent(record.Key, c, copies) }); index >= 0 {
 		savedDigest := copies[index].Digest
-		record.State, copies = Saved, slices.DeleteFunc(copies, func(c storedCopy) bool { return c.Digest != savedDigest })
+		record.State, copies = cmp.Or(record.State, Saved), slices.DeleteFunc(copies, func(c storedCopy) bool { return c.Digest != savedDigest })
 	}
-	if hasTombstone {
-		record.State = Tombstoned
-	}
+	record.State = cmp.Or(record.State, Unproven)
 	var exported []storage.Digest
 	for _, c := range copies {
 		if slices.Contains(exported, c.Digest) {
@@ -121,7 +144,7 @@ func (e *exporter) exportFile(ctx context.Context, record Record, hasTombstone b
 	if len(exported) > 0 {
 		return nil
 	}
-	if !hasTombstone {
+	if record.State != Tombstoned {
 		record.State, record.Error = Damaged, lastDamage
 	}
 	return e.report(record)

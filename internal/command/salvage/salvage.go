@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	volumereplica "github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
 // State is what the disks prove about a Record.
@@ -28,13 +29,19 @@ const (
 	Saved State = "saved"
 	// Unproven is intact content that may be that of a failed upload.
 	Unproven State = "unproven"
+	// Unconfirmed is content whose deletes, expiry or id the disks lack, so it may be that of a deleted file.
+	Unconfirmed State = "unconfirmed"
+	// Internal is content that no client reads by its id: of a reserved collection, or of an import volume whose map does not name it.
+	Internal State = "internal"
+	// Expired is a file past its expiry. It is not exported.
+	Expired State = "expired"
 	// Damaged is a file without an intact copy.
 	Damaged State = "damaged"
 	// Incomplete is a disk or a replica that may have had files which no record names, or a stripe without its tombstones.
 	Incomplete State = "incomplete"
 	// Deleted is an id that a client deleted. It is not exported.
 	Deleted State = "deleted"
-	// Tombstoned has a tombstone that may be an importer's and not a client's. It is exported if its content remains.
+	// Tombstoned has a tombstone that may not be a client's. Outside the reserved collections, it is exported if its content remains.
 	Tombstoned State = "tombstoned"
 	// Dropped is a volume of which every file was deleted.
 	Dropped State = "dropped"
@@ -53,8 +60,16 @@ type Record struct {
 	ContentType string `json:"contentType,omitempty"`
 	Size        int64  `json:"size"`
 	// ModifiedAt is in Unix seconds.
-	ModifiedAt int64  `json:"modifiedAt,omitempty"`
-	Error      string `json:"error,omitempty"`
+	ModifiedAt int64 `json:"modifiedAt,omitempty"`
+	// Collection is empty if no catalog describes the volume, whose files may then be private or expired.
+	Collection string `json:"collection,omitempty"`
+	IsPrivate  bool   `json:"isPrivate,omitempty"`
+	// ExpiresAt is in Unix seconds, or 0 for a file without an expiry. TTLSeconds is the ttl of its assign, or 0 if it was imported.
+	ExpiresAt  int64  `json:"expiresAt,omitempty"`
+	TTLSeconds uint32 `json:"ttlSeconds,omitempty"`
+	// Secret verifies the ids of a dropped volume, whose keys the disks no longer have.
+	Secret []byte `json:"secret,omitempty"`
+	Error  string `json:"error,omitempty"`
 }
 
 // Config holds the parameters of Run.
@@ -74,6 +89,8 @@ type disk struct {
 	*storage.Disk
 	catalog  *catalog.Catalog
 	evidence map[storage.ReplicaID]storage.ReplicaEvidence
+	// isShutDown is false after a crash, and for the disks of releases before 0.4.1.
+	isShutDown bool
 }
 
 // Run reports damage in records and continues. It fails if a directory cannot be opened, or the output cannot be written.
@@ -92,7 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer opened.Close()
 		entries, _, catalogErr := catalog.Open(opened.Guard(), directory)
-		d := disk{opened, entries, evidence}
+		d := disk{opened, entries, evidence, volumereplica.HasRecordedShutdown(opened)}
 		if damage := errors.Join(catalogErr, d.checkCatalog(), opened.CheckJournalsReplayed()); damage != nil {
 			if err := report(Record{State: Incomplete, Error: fmt.Sprintf("%s: %v", directory, damage)}); err != nil {
 				return err
@@ -109,10 +126,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	volumes := groupVolumes(disks, stripes)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(len(disks))
+	output := destination{outputDirectory: config.OutputDirectory, report: report}
+	partsBySource := groupImportVolumes(volumes)
 	for _, v := range volumes {
-		workers.Go(func() error {
-			return (&exporter{volume: v, outputDirectory: config.OutputDirectory, report: report}).exportVolume(ctx, volumes)
-		})
+		if state := v.newest.GetImport(); state == nil {
+			workers.Go(func() error { return (&exporter{volume: v, destination: output}).exportVolume(ctx) })
+		} else if parts := partsBySource[state.Source]; parts[0] == v {
+			workers.Go(func() error { return output.exportImport(ctx, parts, volumes) })
+		}
 	}
 	return workers.Wait()
 }
@@ -162,8 +183,9 @@ func groupVolumes(disks []disk, stripes []*storedStripe) []*volume {
 	}
 	for _, v := range volumes {
 		if err := v.checkTombstoneSources(disks); err != nil {
-			v.gaps = append(v.gaps, err.Error())
+			v.gaps, v.lacksDeletes = append(v.gaps, err.Error()), true
 		}
+		v.mergeKeys()
 	}
 	return slices.SortedFunc(maps.Values(volumes), func(a, b *volume) int {
 		return cmp.Or(cmp.Compare(a.id, b.id), strings.Compare(a.secret, b.secret), cmp.Compare(a.disk, b.disk))

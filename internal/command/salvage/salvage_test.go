@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"strings"
@@ -58,6 +59,9 @@ func (f *fixture) addDisk(fill func(testReplica)) {
 	fill(testReplica{f, replica{store, entries}})
 	require.NoError(f.t, errors.Join(entries.WriteMarks(), entries.SyncNow(func() *history.Position { return nil }), opened.Close()))
 	f.directories = append(f.directories, directory)
+	record := []byte(`{"is_shut_down":true}`)
+	lineage := fmt.Appendf(nil, `{"record":%s,"checksum":%d}`, record, crc32.ChecksumIEEE(record))
+	require.NoError(f.t, vfs.WriteFileAtomic(f.system, directory+"/lineage.json", lineage))
 }
 
 func (r testReplica) storeFile(key uint32, content string) storage.Digest {

@@ -172,5 +172,5 @@ func (v *volume) checkTombstoneSources(disks []disk) error {
 	}) {
 		return nil
 	}
-	return errors.New("no directory has a replica of this encoded volume, so files that were deleted since its encoding are exported too")
+	return errors.New("no directory has a replica of this encoded volume, so its files may have been deleted since its encoding")
 }

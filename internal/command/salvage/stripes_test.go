@@ -109,7 +109,7 @@ func (f encodedFixture) requireStates(directoryIndexes []int, expected ...string
 	require.NoError(f.t, err)
 	var states []string
 	for _, record := range records {
-		if states = append(states, fmt.Sprint(record.State, " ", record.Key)); record.State == Saved {
+		if states = append(states, fmt.Sprint(record.State, " ", record.Key)); record.State == Saved || record.State == Unconfirmed {
 			content, err := os.ReadFile(record.Path)
 			require.NoError(f.t, err)
 			require.True(f.t, bytes.Equal(f.files.Contents[record.Key], content), "key %d", record.Key)
@@ -143,5 +143,6 @@ func TestTooFewShardsYieldTheFilesThatTheyHave(t *testing.T) {
 }
 
 func TestShardsWithoutAReplicaAreReportedAsLackingTheDeletes(t *testing.T) {
-	newEncodedFixture(t).requireStates([]int{0, 1, 2, 3}, "incomplete 0", "saved 0", "saved 37", "saved 74", "saved 111", "saved 148")
+	newEncodedFixture(t).requireStates([]int{0, 1, 2, 3},
+		"incomplete 0", "unconfirmed 0", "unconfirmed 37", "unconfirmed 74", "unconfirmed 111", "unconfirmed 148")
 }

@@ -2,16 +2,14 @@ package salvage
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"slices"
+	"sort"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
-	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
-	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
 // volume is what the disks have of one volume.
@@ -23,8 +21,10 @@ type volume struct {
 	entries   []*catalog.Entry
 	replicas  []replica
 	stripes   []*storedStripe
-	// expectedKeys are named by an index or a catalog, whether or not their records remain.
-	expectedKeys, indexedTombstones bitmap.Bitmap
+	// expectedKeys are named by a record, an index or a catalog, whether or not their records remain.
+	expectedKeys, tombstones bitmap.Bitmap
+	// lacksDeletes is set if the disks have its files, and no record of their deletes.
+	lacksDeletes bool
 	// gaps describe why the volume may have had further keys.
 	gaps []string
 }
@@ -49,8 +49,8 @@ func (v *volume) areDeletesFromClients() bool {
 	return v.newest.GetImport() == nil && (v.newest != nil || v.isDropped || v.precedesCatalogs)
 }
 
-// isSavedContent reports whether the catalogs prove that a copy of key was committed.
-func (v *volume) isSavedContent(key uint32, found storedCopy) bool {
+// isSavedContent reports whether the disks prove that found, which is one of the copies of key, was committed.
+func (v *volume) isSavedContent(key uint32, found storedCopy, copies []storedCopy) bool {
 	digest := found.Digest
 	for _, entry := range v.entries {
 		if pinned := entry.PinnedDigests[key]; pinned != nil {
@@ -62,48 +62,41 @@ func (v *volume) isSavedContent(key uint32, found storedCopy) bool {
 			return mark == catalog.ComputeMark(digest[:])
 		}
 	}
-	return found.isCommitted
+	return found.isCommitted || v.hasEqualCopies(key, found, copies)
 }
 
-// listRecordedDeletes returns the SeaweedFS ids that clients deleted before the cutover.
-func (v *volume) listRecordedDeletes() (ids []string) {
+// hasEqualCopies reports whether two replicas of a volume from before the commit marks have the content of found. A cluster serves such a file.
+func (v *volume) hasEqualCopies(key uint32, found storedCopy, copies []storedCopy) bool {
+	hasMarks := !v.precedesCatalogs && (v.newest == nil || v.newest.FormatVersion() >= version.Cluster3)
+	if hasMarks || slices.ContainsFunc(v.entries, func(entry *catalog.Entry) bool { return slices.Contains(entry.UncommittedKeys, key) }) {
+		return false
+	}
+	return slices.ContainsFunc(copies, func(other storedCopy) bool {
+		return other.replicaID != found.replicaID && other.Digest == found.Digest && other.Checksum == found.Checksum
+	})
+}
+
+// mergeKeys follows the addition of all evidence. It completes expectedKeys and tombstones.
+func (v *volume) mergeKeys() {
+	for _, r := range v.replicas {
+		stored, deleted, damage := r.ListAllKeys()
+		v.expectedKeys.AddAll(stored)
+		v.tombstones.AddAll(deleted)
+		if damage != nil {
+			v.gaps = append(v.gaps, describeDamage(r, damage))
+		}
+	}
+	// Only the catalog tells a later delete of a disputed key from its void tombstone.
+	v.tombstones = v.tombstones.Subtract(bitmap.New(v.newest.GetDisputedKeys()))
 	for _, entry := range v.entries {
-		state := entry.Volume.GetImport()
-		for index, key := range state.GetDeletedKeys() {
-			ids = append(ids, fileid.Needle{Volume: state.Source, Key: key, Cookie: state.DeletedCookies[index]}.String())
-		}
+		v.tombstones.AddAll(entry.Deleted)
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	v.expectedKeys.AddAll(v.tombstones)
 }
 
-// loadImportedIDs returns the SeaweedFS ids by key, or none if volumes, which is sorted by id, lacks an intact map.
-func (v *volume) loadImportedIDs(ctx context.Context, volumes []*volume) map[uint32]string {
-	state, ids := v.newest.GetImport(), map[uint32]string{}
-	mapVolume, mapKey := protocol.UnpackFile(state.GetMapFile())
-	index, found := slices.BinarySearchFunc(volumes, mapVolume, func(other *volume, id uint32) int { return cmp.Compare(other.id, id) })
-	for ; found && index < len(volumes) && volumes[index].id == mapVolume; index++ {
-		if volumes[index].newest.GetImport().GetSource() != state.GetSource() {
-			continue
-		}
-		for _, entry := range volumes[index].readMap(ctx, mapKey) {
-			if part, key := protocol.UnpackFile(entry.File); part == v.id {
-				ids[key] = fileid.Needle{Volume: state.GetSource(), Key: entry.Key, Cookie: entry.Cookie}.String()
-			}
-		}
-	}
-	return ids
-}
-
-// readMap returns nil if no copy is intact. The export of key reports that damage.
-func (v *volume) readMap(ctx context.Context, key uint32) []needlemap.Entry {
-	copies, _ := v.listCopies(ctx, key)
-	for _, found := range copies {
-		var content bytes.Buffer
-		if v.copyContent(&content, found) == nil {
-			entries, _, _ := needlemap.Decode(content.Bytes())
-			return entries
-		}
-	}
-	return nil
+// findVolumes returns the volumes with id, of a slice that is sorted by id.
+func findVolumes(volumes []*volume, id uint32) []*volume {
+	start := sort.Search(len(volumes), func(index int) bool { return volumes[index].id >= id })
+	end := sort.Search(len(volumes), func(index int) bool { return volumes[index].id > id })
+	return volumes[start:end]
 }

@@ -53,6 +53,8 @@ type lineageRecord struct {
 	IsOutdated bool `json:"is_outdated,omitempty"`
 	// ClosedVolumes are those with origin.hasLinearHistory when the last of Generations shut down.
 	ClosedVolumes []uint32 `json:"closed_volumes,omitempty"`
+	// IsShutDown is set if the last of Generations has shut down cleanly.
+	IsShutDown bool `json:"is_shut_down,omitempty"`
 }
 
 type lineageFile struct {
@@ -72,7 +74,7 @@ func (l *lineage) load(disk *storage.Disk) error {
 	record.Generations = append(record.Generations, max(1, binary.LittleEndian.Uint64(random[:])))
 	l.update(func(current *lineageRecord) {
 		*current = record
-		l.closedVolumes, current.ClosedVolumes = record.ClosedVolumes, nil
+		l.closedVolumes, current.ClosedVolumes, current.IsShutDown = record.ClosedVolumes, nil, false
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -109,6 +111,12 @@ func (l *lineage) isReplaced(disk *storage.Disk) bool {
 	stored, err := readLineage(disk)
 	generations := l.listGenerations()
 	return err == nil && l.wasStored.Load() && !slices.Contains(stored.Generations, generations[len(generations)-1])
+}
+
+// HasRecordedShutdown reports whether the last server that opened disk has shut down cleanly.
+func HasRecordedShutdown(disk *storage.Disk) bool {
+	record, err := readLineage(disk)
+	return err == nil && record.IsShutDown
 }
 
 func readLineage(disk *storage.Disk) (record lineageRecord, err error) {

@@ -116,17 +116,19 @@ func (r *Replica) StoreVerification(isIndexDurable bool) {
 	}
 }
 
-// RecordShutdown follows the last upload of the process. It lets the next one continue the linear histories.
+// RecordShutdown follows the last upload of the process. It lets the next one continue the linear histories,
+// and shows a salvage that the disk has a commit mark or an index entry of each file.
 func (m *Manager) RecordShutdown() {
-	for _, d := range m.ListLoadedDisks() {
+	admitted := m.ListLoadedDisks()
+	for _, d := range m.selectDisks(func(d *Disk) bool { return d.lineage.wasStored.Load() }) {
 		var volumes []uint32
 		for _, r := range m.ListReplicas() {
-			if r.disk == d && r.origin.hasLinearHistory && r.HasMarks() && r.NeedsMarks() {
+			if r.disk == d && slices.Contains(admitted, d) && r.origin.hasLinearHistory && r.HasMarks() && r.NeedsMarks() {
 				volumes = append(volumes, r.volumeID)
 			}
 		}
-		if len(volumes) > 0 && !d.lineage.isReplaced(d.Disk) {
-			d.lineage.update(func(record *lineageRecord) { record.ClosedVolumes = volumes })
+		if !d.lineage.isReplaced(d.Disk) {
+			d.lineage.update(func(record *lineageRecord) { record.ClosedVolumes, record.IsShutDown = volumes, true })
 			_ = d.lineage.store(d.Disk) // After a failure, the replicas keep their marks.
 		}
 	}
