@@ -15,7 +15,7 @@ func TestVolumesThatTookReservedIDsKeepThemInALaterRebuild(t *testing.T) {
 		c.saveFiles(1)
 		servers, disks := c.replaceAllServers()
 		_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{EndReserved: new(uint32(8_000_000))})
-		require.NoError(c.t, err)
+		require.ErrorContains(c.t, err, "a recovery may give the reserved ids to new volumes")
 		absent, absentDisks := c.powerOffAll()
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(servers, disks)

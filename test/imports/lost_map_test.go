@@ -4,9 +4,45 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
+
+func TestForwardedFilesStayPrivateAfterTheLossOfTheirImportVolume(t *testing.T) {
+	t.Parallel()
+	for name, isRebuilt := range map[string]bool{"dropped": false, "unknown after a rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSiteWithServers(t, 6, "--racks=3")
+			private, deleted, public := newNeedle(1, 1), newNeedle(1, 2), newNeedle(2, 1)
+			s.RunCommand("admin", "collection", "create", "passports", "--private")
+			s.startForwarding(private, deleted, public)
+			session, err := s.importer.Open(t.Context(), 1, importclient.Options{Owner: "test", Collection: "passports"})
+			require.NoError(t, err)
+			s.save(session, private, "content")
+			s.commit(session, false)
+			require.NoError(t, session.Close())
+			s.RunCommand("admin", "collection", "create", "passports", "--private")
+			s.sealParts(1)
+			part, absent := s.lookUpImport(1).Parts[0].Volume, s.VolumeServers[:3]
+			s.movePart(part, absent)
+			if cluster.Stop(absent...); isRebuilt {
+				s.rebuildMetadata()
+			}
+			if s.declareLoss(); !isRebuilt {
+				s.acceptLoss(part)
+			}
+			s.resumeImport()
+			s.requireContent(public, "content")
+			s.requireStatus(http.StatusUnauthorized, http.MethodGet, "/"+private.String())
+			s.RunCommand("rm", deleted.String()) // Its record creates an import volume.
+			s.requireStatus(http.StatusUnauthorized, http.MethodGet, "/"+private.String())
+			require.Equal(t, "content", string(s.RunCommand("get", private.String())))
+		})
+	}
+}
 
 func TestVolumeWhoseMapIsLostCanBeImportedAgainAfterTheWaiver(t *testing.T) {
 	t.Parallel()

@@ -30,7 +30,7 @@ func (s *Set) Configure(request *protocol.ConfigureCollectionRequest) (*protocol
 	}
 	previous, err := s.LookUp(name)
 	next := &protocol.Collection{Name: name, IsPrivate: request.GetIsPrivate(), ReadKey: cmp.Or(previous.GetReadKey(), request.GetReadKey())}
-	next.NamedTokens = slices.Clone(previous.GetNamedTokens())
+	next.NamedTokens, next.ImportedVolumes = slices.Clone(previous.GetNamedTokens()), previous.GetImportedVolumes()
 	if !request.GetCreates() {
 		if err != nil {
 			return nil, err

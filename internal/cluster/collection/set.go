@@ -15,6 +15,8 @@ const MaxCount = 4096
 type Set struct {
 	byName   map[string]*protocol.Collection
 	revision uint64
+	// withImports has those of byName that have imported volumes, sorted by name.
+	withImports []*protocol.Collection
 }
 
 // Merge returns the set with those of updates whose revisions are higher than its own. It shares no memory with updates.
@@ -32,6 +34,9 @@ func (s *Set) Merge(updates ...*protocol.Collection) *Set {
 		}
 		stored := copySettings(update)
 		merged.byName[stored.Name], merged.revision = stored, max(merged.revision, stored.Revision)
+	}
+	if merged != s {
+		merged.withImports = slices.DeleteFunc(merged.List(), func(settings *protocol.Collection) bool { return len(settings.ImportedVolumes) == 0 })
 	}
 	return merged
 }
@@ -63,6 +68,19 @@ func (s *Set) Find(name string) *protocol.Collection {
 		return unconfiguredDefault
 	case IsReserved(name):
 		return &protocol.Collection{Name: strings.Clone(name), IsPrivate: true}
+	}
+	return nil
+}
+
+// FindImportClass returns the class of the private collection that lists a reserved volume id, or nil.
+func (s *Set) FindImportClass(volume uint32) *protocol.VolumeClass {
+	if s == nil {
+		return nil
+	}
+	for _, settings := range s.withImports {
+		if _, isListed := slices.BinarySearch(settings.ImportedVolumes, volume); isListed {
+			return &protocol.VolumeClass{Collection: settings.Name, IsPrivate: true}
+		}
 	}
 	return nil
 }

@@ -40,9 +40,12 @@ type Collection struct {
 	// Signs the read tokens of a private collection.
 	ReadKey string `protobuf:"bytes,7,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
 	// Those of the cluster. Only the default collection has them.
-	NamedTokens   []*NamedToken `protobuf:"bytes,8,rep,name=named_tokens,json=namedTokens,proto3" json:"named_tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NamedTokens []*NamedToken `protobuf:"bytes,8,rep,name=named_tokens,json=namedTokens,proto3" json:"named_tokens,omitempty"`
+	// Of a private collection: the reserved volume ids that an importer has opened for it, in ascending order.
+	// They stay private after the loss of their import volumes. From cluster version 5 on.
+	ImportedVolumes []uint32 `protobuf:"varint,20,rep,packed,name=imported_volumes,json=importedVolumes,proto3" json:"imported_volumes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -127,6 +130,13 @@ func (x *Collection) GetReadKey() string {
 func (x *Collection) GetNamedTokens() []*NamedToken {
 	if x != nil {
 		return x.NamedTokens
+	}
+	return nil
+}
+
+func (x *Collection) GetImportedVolumes() []uint32 {
+	if x != nil {
+		return x.ImportedVolumes
 	}
 	return nil
 }
@@ -1113,7 +1123,7 @@ var File_internal_cluster_protocol_collection_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\xca\x02\n" +
+	"*internal/cluster/protocol/collection.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\xf5\x02\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1126,7 +1136,8 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"quotaBytes\x126\n" +
 	"\x15cache_max_age_seconds\x18\x06 \x01(\rH\x00R\x12cacheMaxAgeSeconds\x88\x01\x01\x12\x19\n" +
 	"\bread_key\x18\a \x01(\tR\areadKey\x12>\n" +
-	"\fnamed_tokens\x18\b \x03(\v2\x1b.smalti.protocol.NamedTokenR\vnamedTokensB\x18\n" +
+	"\fnamed_tokens\x18\b \x03(\v2\x1b.smalti.protocol.NamedTokenR\vnamedTokens\x12)\n" +
+	"\x10imported_volumes\x18\x14 \x03(\rR\x0fimportedVolumesB\x18\n" +
 	"\x16_cache_max_age_seconds\"\xbc\x01\n" +
 	"\n" +
 	"NamedToken\x12\x12\n" +

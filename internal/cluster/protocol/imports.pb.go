@@ -306,8 +306,10 @@ type LookupImportResponse struct {
 	MayHaveAbsentParts bool `protobuf:"varint,7,opt,name=may_have_absent_parts,json=mayHaveAbsentParts,proto3" json:"may_have_absent_parts,omitempty"`
 	// An import volume or archive whose replicas have not confirmed it since a rebuild or the restart of a majority, or 0.
 	UnconfirmedPart uint32 `protobuf:"varint,8,opt,name=unconfirmed_part,json=unconfirmedPart,proto3" json:"unconfirmed_part,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if a private collection lists the volume in imported_volumes, with or without a state.
+	PrivateClass  *VolumeClass `protobuf:"bytes,9,opt,name=private_class,json=privateClass,proto3" json:"private_class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupImportResponse) Reset() {
@@ -394,6 +396,13 @@ func (x *LookupImportResponse) GetUnconfirmedPart() uint32 {
 		return x.UnconfirmedPart
 	}
 	return 0
+}
+
+func (x *LookupImportResponse) GetPrivateClass() *VolumeClass {
+	if x != nil {
+		return x.PrivateClass
+	}
+	return nil
 }
 
 // ImportPart has bitmaps as in GetFileStatesResponse.
@@ -1042,7 +1051,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01\x12%\n" +
 	"\x0ereads_archives\x18\a \x01(\bR\rreadsArchivesB\r\n" +
 	"\v_needle_keyB\x10\n" +
-	"\x0e_archive_index\"\x8c\x03\n" +
+	"\x0e_archive_index\"\xcf\x03\n" +
 	"\x14LookupImportResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x121\n" +
@@ -1052,7 +1061,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x126\n" +
 	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\x121\n" +
 	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\x12)\n" +
-	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\"\xcf\x01\n" +
+	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\x12A\n" +
+	"\rprivate_class\x18\t \x01(\v2\x1c.smalti.protocol.VolumeClassR\fprivateClass\"\xcf\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
@@ -1154,7 +1164,8 @@ var file_internal_cluster_protocol_imports_proto_goTypes = []any{
 	(*CommandGuard)(nil),            // 11: smalti.protocol.CommandGuard
 	(*ImportSettings)(nil),          // 12: smalti.protocol.ImportSettings
 	(*ImportState)(nil),             // 13: smalti.protocol.ImportState
-	(*ExpiryMark)(nil),              // 14: smalti.protocol.ExpiryMark
+	(*VolumeClass)(nil),             // 14: smalti.protocol.VolumeClass
+	(*ExpiryMark)(nil),              // 15: smalti.protocol.ExpiryMark
 }
 var file_internal_cluster_protocol_imports_proto_depIdxs = []int32{
 	11, // 0: smalti.protocol.ConfigureImportsRequest.guard:type_name -> smalti.protocol.CommandGuard
@@ -1162,16 +1173,17 @@ var file_internal_cluster_protocol_imports_proto_depIdxs = []int32{
 	13, // 2: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
 	4,  // 3: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
 	13, // 4: smalti.protocol.LookupImportResponse.archive:type_name -> smalti.protocol.ImportState
-	14, // 5: smalti.protocol.ImportPart.expiry_marks:type_name -> smalti.protocol.ExpiryMark
-	0,  // 6: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
-	13, // 7: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
-	12, // 8: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
-	9,  // 9: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 5: smalti.protocol.LookupImportResponse.private_class:type_name -> smalti.protocol.VolumeClass
+	15, // 6: smalti.protocol.ImportPart.expiry_marks:type_name -> smalti.protocol.ExpiryMark
+	0,  // 7: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
+	13, // 8: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
+	12, // 9: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
+	9,  // 10: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_imports_proto_init() }

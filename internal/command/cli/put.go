@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
@@ -68,6 +69,9 @@ func (c *PutCommand) Run(ctx context.Context) error {
 		return rpc.Errorf(rpc.InvalidArgument, `expected either "<path> ..." or --manifest`)
 	} else if c.Manifest != "" {
 		return c.uploadSalvagedFiles(ctx)
+	}
+	if _, err := collection.ParseName(c.Collection); err != nil {
+		return MarkUsageError(err)
 	}
 	if index := slices.Index(c.Paths, "-"); index >= 0 && slices.Contains(c.Paths[index+1:], "-") {
 		return rpc.Errorf(rpc.InvalidArgument, "the path - is given twice, but standard input can be read only once")

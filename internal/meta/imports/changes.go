@@ -50,7 +50,7 @@ func (s *Service) serveConfigureImports(ctx context.Context, request *protocol.C
 	if err, isRefused := result.Value.(error); isRefused {
 		return nil, ConvertError(err)
 	}
-	return s.config.State.ImportSettings(), s.config.PersistSettings(ctx)
+	return s.config.State.ImportSettings(), s.config.PersistSettings(ctx, request.EndReserved != nil)
 }
 
 // ConvertError returns the error for a caller whose command the state has refused.

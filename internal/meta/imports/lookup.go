@@ -1,6 +1,7 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -111,7 +112,8 @@ func (s *Service) LookUp(ctx context.Context, read Read, id fileid.ID, isFile bo
 	}
 	ctx, cancel := context.WithDeadline(ctx, read.Deadline())
 	defer cancel()
-	_, err = protocol.Get.CallHedged(ctx, &s.hedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(id), ReadToken: s.signLookupToken(id, imported.State.GetClass())})
+	token := s.signLookupToken(id, cmp.Or(imported.State.GetClass(), imported.PrivateClass))
+	_, err = protocol.Get.CallHedged(ctx, &s.hedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(id), ReadToken: token})
 	if code := rpc.CodeOf(err); code.IsNodeSpecific() || code == rpc.Unauthenticated { // The read key may just have been replaced.
 		return nil, rpc.Errorf(rpc.Unavailable, "look up file %s at a volume server: %v", id, err)
 	} else if err != nil {

@@ -39,8 +39,8 @@ type Config struct {
 	// PrepareClass creates the collection of a request.
 	PrepareClass     func(context.Context, *protocol.ChangeImportRequest) error
 	IssueUploadToken func(volume, baseKey uint32, expiresAt time.Time) string
-	// PersistSettings returns once a rebuild would keep the current settings.
-	PersistSettings func(context.Context) error
+	// PersistSettings returns once a rebuild would keep the current settings. With hasReservation, that holds for a rebuild from any one server.
+	PersistSettings func(ctx context.Context, hasReservation bool) error
 	// CheckReturnedDisks fails unless every server denies having deletes of an import that the log lacks.
 	CheckReturnedDisks func(context.Context) error
 }

@@ -4,8 +4,11 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // CollectionsConflictKey is the conflict key of ConfigureCollection.
@@ -32,7 +35,8 @@ func (s *State) FindClass(volumeID uint32) (class collection.Class, found bool) 
 	if _, parts := s.GetImport(volumeID); len(parts) > 0 {
 		return parts[len(parts)-1].Class, true
 	}
-	return class, false
+	listedClass := s.Collections().FindImportClass(volumeID)
+	return collection.DecodeClass(listedClass), listedClass != nil
 }
 
 // indexClass requires indexMutex once the contents are published.
@@ -60,8 +64,23 @@ func (t transition) configureCollection(command *ConfigureCollection) error {
 
 // classifyImport sets the class of an imported volume that has none. A recorded delete may have created its state before any importer.
 func (t transition) classifyImport(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
-	if settings := t.collections.Load().Get(request.Collection); request.Action == protocol.ChangeImportRequest_OPEN && state.Class == nil && !state.IsSwitched {
+	collections := t.collections.Load()
+	listedClass := collections.FindImportClass(request.Source)
+	if state.Class == nil && !state.IsSwitched {
+		state.Class = listedClass
+	}
+	if request.Action != protocol.ChangeImportRequest_OPEN {
+		return
+	}
+	if settings := collections.Get(request.Collection); state.Class == nil && !state.IsSwitched {
 		state.Class = collection.Class{Collection: settings.GetName(), IsPrivate: settings.GetIsPrivate()}.Encode()
+	}
+	// The state is lost with its import volumes, after which forwarded reads must still need tokens.
+	if settings := collections.Get(state.Class.GetCollection()); settings.GetIsPrivate() && listedClass == nil && t.version.Get() >= version.Cluster5 {
+		listing := proto.CloneOf(settings)
+		index, _ := slices.BinarySearch(listing.ImportedVolumes, request.Source)
+		listing.Revision, listing.ImportedVolumes = collections.Revision()+1, slices.Insert(listing.ImportedVolumes, index, request.Source)
+		t.collections.Store(collections.Merge(listing))
 	}
 }
 

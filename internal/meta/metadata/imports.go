@@ -113,7 +113,7 @@ func (s *State) AreImportsBlocked() bool {
 func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportResponse, volumeIDs []uint32) {
 	c := s.current.Load()
 	state, parts := c.getImport(source)
-	response = &protocol.LookupImportResponse{Settings: s.ImportSettings(), State: state}
+	response = &protocol.LookupImportResponse{Settings: s.ImportSettings(), State: state, PrivateClass: s.Collections().FindImportClass(source)}
 	isSuspended, unknown := s.GetImportPhase().IsSuspended(), c.listUnknownVolumes()
 	if len(c.getDeleteArchives(source)) < int(state.GetArchiveCount()) {
 		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.

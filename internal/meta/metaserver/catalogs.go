@@ -22,9 +22,17 @@ func (s *Server) listReachableServers() []*metadata.Server {
 }
 
 // persistSettings returns once disks of two volume servers have the settings, so a rebuild without one server keeps them.
-// A rebuild takes the newest settings of any server.
-func (s *Server) persistSettings(ctx context.Context) error {
+// A rebuild takes the newest settings of any server. One that lacks a reservation gives its ids to new volumes,
+// which nothing can undo, so a reservation waits for every server.
+func (s *Server) persistSettings(ctx context.Context, hasReservation bool) error {
 	servers := s.state.Servers()
+	if hasReservation {
+		if err := s.persistCatalogs(ctx, servers, len(servers), true); err != nil {
+			return rpc.Errorf(rpc.Conflict, "the settings are in effect, but a recovery may give the reserved ids to new volumes; "+
+				"start or remove these servers, and repeat the command, since %v", err)
+		}
+		return nil
+	}
 	if err := s.persistCatalogs(ctx, servers, replicaset.GetSettingsQuorum(len(servers)), true); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the settings are in effect, but a recovery may undo them; repeat the command, since %v", err)
 	}

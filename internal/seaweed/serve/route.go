@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -71,7 +72,10 @@ func (s *Service) lookUpVolume(ctx context.Context, needle fileid.Needle, knownM
 	if err != nil {
 		return route{}, nil, err
 	}
-	return route{Volume: importphase.Classify(needle.Volume, response), oldMasters: response.Settings.GetOldMasters(), isDeleted: response.IsDeleted, class: response.State.GetClass()}, response, nil
+	return route{
+		Volume: importphase.Classify(needle.Volume, response), oldMasters: response.Settings.GetOldMasters(), isDeleted: response.IsDeleted,
+		class: cmp.Or(response.State.GetClass(), response.PrivateClass),
+	}, response, nil
 }
 
 // lookUpRoute is linearizable.
