@@ -102,8 +102,9 @@ func (c *bootstrapCommand) bootstrapIndexNode(ctx context.Context) error {
 	if err != nil {
 		return cli.MarkUsageError(err)
 	}
-	if nodeConfig.RestorePoint != (archive.Point{}) && !c.AcceptLoss {
-		return cli.MarkUsageError(errors.New("a restore undoes the S3 writes, deletes and key revocations after --restore-point; pass --accept-loss"))
+	nodeConfig.StartsEmpty = c.StartEmpty
+	if err := c.checkAcceptedLoss(nodeConfig.RestorePoint != archive.Point{}); err != nil {
+		return cli.MarkUsageError(err)
 	}
 	if nodeConfig.Peers, err = c.Flags.NewPeerPool(); err != nil {
 		return err
@@ -123,4 +124,18 @@ func (c *bootstrapCommand) bootstrapIndexNode(ctx context.Context) error {
 	defer files.Close()
 	nodeConfig.Archive = clusterfiles.NewArchiveStorage(files)
 	return indexnode.Bootstrap(ctx, nodeConfig)
+}
+
+func (c *bootstrapCommand) checkAcceptedLoss(hasRestorePoint bool) error {
+	switch {
+	case hasRestorePoint && c.StartEmpty:
+		return errors.New("--start-empty and --restore-point exclude each other")
+	case hasRestorePoint && !c.AcceptLoss:
+		return errors.New("a restore undoes the S3 writes, deletes and key revocations after --restore-point; pass --accept-loss")
+	case c.StartEmpty && !c.AcceptLoss:
+		return errors.New("--start-empty gives up every bucket, object and access key; pass --accept-loss")
+	case c.AcceptLoss && !hasRestorePoint && !c.StartEmpty:
+		return errors.New(`--accept-loss needs a --restore-point from "smalti admin index restore-points", but that is empty`)
+	}
+	return nil
 }

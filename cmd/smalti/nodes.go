@@ -72,7 +72,8 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 type bootstrapCommand struct {
 	Flags         metadataFlags `embed:""`
 	FirstVolumeID uint32        `default:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\". Give every node the same."`
-	AcceptLoss    bool          `group:"Index" env:"-" help:"Restore an index node from --restore-point, and give up the later changes."`
+	AcceptLoss    bool          `group:"Index" env:"-" help:"Give up the changes after --restore-point, or all of them with --start-empty."`
+	StartEmpty    bool          `group:"Index" env:"-" help:"Replace a lost index that has no restore point with one that has no buckets and access keys."`
 	IndexFlags    indexFlags    `embed:""`
 }
 

@@ -40,8 +40,8 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 			s.sendS3(http.MethodDelete, strings.TrimPrefix(name, bucketName+"/"), nil, nil)
 		}
 	}
-	if mayHaveOrphans {
-		if err := s.runAdmin(time.Minute, "index audit --delete-orphans %d", report.OrphanCount); err != nil {
+	if mayHaveOrphans && report.OrphanCount > 0 {
+		if err := s.runAdmin(time.Minute, "index audit --delete-orphans=%s", report.OrphanConfirmation); err != nil {
 			return err
 		}
 	}
@@ -63,9 +63,21 @@ func deleteUnreadableFiles(s *simulation) error {
 	if s.round.severity != disaster || !strings.Contains(fmt.Sprint(checkHealth(s)), "--without-holder") {
 		s.index.unreadableTime = 0
 	} else if s.index.unreadableTime = cmp.Or(s.index.unreadableTime, now); now > s.index.unreadableTime+90*time.Second {
-		return s.runAdmin(time.Minute, "index delete-unreadable --yes")
+		return s.runAdmin(time.Minute, "index delete-unreadable --yes %s", strings.Join(s.listUnreadableIDs(), " "))
 	}
 	return nil
+}
+
+// listUnreadableIDs returns the lost and the unproven files that "smalti admin index delete-unreadable" lists.
+func (s *simulation) listUnreadableIDs() (ids []string) {
+	var files []clusterfiles.UnreadableFile
+	s.runUnlocked(func() { files, _ = clusterfiles.ListUnreadableFiles(context.Background(), s.goClient) }) // The command reports the error.
+	for _, file := range files {
+		if file.Evidence != clusterfiles.Unavailable {
+			ids = append(ids, file.ID.String())
+		}
+	}
+	return ids
 }
 
 func callIndex[Request, Response any](s *simulation, procedure rpc.Procedure[Request, Response], request *Request) (response *Response, err error) {

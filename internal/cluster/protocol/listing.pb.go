@@ -31,9 +31,11 @@ type ListFilesRequest struct {
 	// Of ListFiles: omit the files that a replica is known to hold, unless its disk is declared lost.
 	OmitsHeldFiles bool `protobuf:"varint,2,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
 	// Of ListFiles: list only this collection. Without it, all but the reserved collections are listed.
-	Collection    *string `protobuf:"bytes,50,opt,name=collection,proto3,oneof" json:"collection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Collection *string `protobuf:"bytes,50,opt,name=collection,proto3,oneof" json:"collection,omitempty"`
+	// With omits_held_files: also list every file of a volume whose declared losses leave too few shards to decode.
+	IncludesUndecodableFiles bool `protobuf:"varint,70,opt,name=includes_undecodable_files,json=includesUndecodableFiles,proto3" json:"includes_undecodable_files,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ListFilesRequest) Reset() {
@@ -85,6 +87,13 @@ func (x *ListFilesRequest) GetCollection() string {
 		return *x.Collection
 	}
 	return ""
+}
+
+func (x *ListFilesRequest) GetIncludesUndecodableFiles() bool {
+	if x != nil {
+		return x.IncludesUndecodableFiles
+	}
+	return false
 }
 
 type ListFilesResponse struct {
@@ -318,17 +327,142 @@ func (x *UncommittedCopies) GetFiles() []uint64 {
 	return nil
 }
 
+type FindCopiesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Key    uint32                 `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Of FindOwnCopy: the replica that must answer, and the shards that can be neither read nor decoded.
+	Replica       uint32   `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	LostShards    []uint32 `protobuf:"varint,4,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCopiesRequest) Reset() {
+	*x = FindCopiesRequest{}
+	mi := &file_internal_cluster_protocol_listing_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCopiesRequest) ProtoMessage() {}
+
+func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_listing_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCopiesRequest.ProtoReflect.Descriptor instead.
+func (*FindCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_listing_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FindCopiesRequest) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *FindCopiesRequest) GetKey() uint32 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *FindCopiesRequest) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *FindCopiesRequest) GetLostShards() []uint32 {
+	if x != nil {
+		return x.LostShards
+	}
+	return nil
+}
+
+// FindCopiesResponse has no field set for a file that only lost disks stored.
+type FindCopiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A replica has a copy, which may be unproven or damaged.
+	HasCopy bool `protobuf:"varint,1,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	// The shards that are not lost have the whole file.
+	IsInShards    bool `protobuf:"varint,2,opt,name=is_in_shards,json=isInShards,proto3" json:"is_in_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCopiesResponse) Reset() {
+	*x = FindCopiesResponse{}
+	mi := &file_internal_cluster_protocol_listing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCopiesResponse) ProtoMessage() {}
+
+func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_listing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCopiesResponse.ProtoReflect.Descriptor instead.
+func (*FindCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_listing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FindCopiesResponse) GetHasCopy() bool {
+	if x != nil {
+		return x.HasCopy
+	}
+	return false
+}
+
+func (x *FindCopiesResponse) GetIsInShards() bool {
+	if x != nil {
+		return x.IsInShards
+	}
+	return false
+}
+
 var File_internal_cluster_protocol_listing_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"\x86\x01\n" +
+	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"\xc4\x01\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12(\n" +
 	"\x10omits_held_files\x18\x02 \x01(\bR\x0eomitsHeldFiles\x12#\n" +
 	"\n" +
 	"collection\x182 \x01(\tH\x00R\n" +
-	"collection\x88\x01\x01B\r\n" +
+	"collection\x88\x01\x01\x12<\n" +
+	"\x1aincludes_undecodable_files\x18F \x01(\bR\x18includesUndecodableFilesB\r\n" +
 	"\v_collection\"\xb6\x03\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
@@ -347,7 +481,17 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +
 	"\x04macs\x18\x03 \x03(\x06R\x04macs\")\n" +
 	"\x11UncommittedCopies\x12\x14\n" +
-	"\x05files\x18\x01 \x03(\x06R\x05filesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x05files\x18\x01 \x03(\x06R\x05files\"x\n" +
+	"\x11FindCopiesRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\rR\x03key\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\x12\x1f\n" +
+	"\vlost_shards\x18\x04 \x03(\rR\n" +
+	"lostShards\"Q\n" +
+	"\x12FindCopiesResponse\x12\x19\n" +
+	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy\x12 \n" +
+	"\fis_in_shards\x18\x02 \x01(\bR\n" +
+	"isInShardsB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_listing_proto_rawDescOnce sync.Once
@@ -361,12 +505,14 @@ func file_internal_cluster_protocol_listing_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_listing_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_protocol_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_protocol_listing_proto_goTypes = []any{
-	(*ListFilesRequest)(nil),  // 0: smalti.protocol.ListFilesRequest
-	(*ListFilesResponse)(nil), // 1: smalti.protocol.ListFilesResponse
-	(*ListedFiles)(nil),       // 2: smalti.protocol.ListedFiles
-	(*UncommittedCopies)(nil), // 3: smalti.protocol.UncommittedCopies
+	(*ListFilesRequest)(nil),   // 0: smalti.protocol.ListFilesRequest
+	(*ListFilesResponse)(nil),  // 1: smalti.protocol.ListFilesResponse
+	(*ListedFiles)(nil),        // 2: smalti.protocol.ListedFiles
+	(*UncommittedCopies)(nil),  // 3: smalti.protocol.UncommittedCopies
+	(*FindCopiesRequest)(nil),  // 4: smalti.protocol.FindCopiesRequest
+	(*FindCopiesResponse)(nil), // 5: smalti.protocol.FindCopiesResponse
 }
 var file_internal_cluster_protocol_listing_proto_depIdxs = []int32{
 	2, // 0: smalti.protocol.ListFilesResponse.volumes:type_name -> smalti.protocol.ListedFiles
@@ -389,7 +535,7 @@ func file_internal_cluster_protocol_listing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_listing_proto_rawDesc), len(file_internal_cluster_protocol_listing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -23,7 +24,7 @@ type indexCommand struct {
 }
 
 type auditIndexCommand struct {
-	DeleteOrphans uint64 `env:"-" placeholder:"COUNT" help:"Delete the files without an owner, if there are exactly this many."`
+	DeleteOrphans string `env:"-" placeholder:"CONFIRMATION" help:"Delete the files without an owner, if they are exactly those for which an audit printed this."`
 }
 
 func (*auditIndexCommand) Help() string {
@@ -34,7 +35,7 @@ func (c *auditIndexCommand) Run(ctx context.Context, s *adminSession) error {
 	addresses, err := indexclient.ListAddresses(ctx, s.newMetadataGroup())
 	var report *indexrpc.AuditResponse
 	for _, address := range addresses {
-		if report, err = indexrpc.Audit.Call(ctx, s.pool.Client(address), &indexrpc.AuditRequest{DeletedOrphanCount: c.DeleteOrphans}); !rpc.CodeOf(err).IsNodeSpecific() {
+		if report, err = indexrpc.Audit.Call(ctx, s.pool.Client(address), &indexrpc.AuditRequest{OrphanConfirmation: c.DeleteOrphans}); !rpc.CodeOf(err).IsNodeSpecific() {
 			break
 		}
 	}
@@ -45,24 +46,31 @@ func (c *auditIndexCommand) Run(ctx context.Context, s *adminSession) error {
 		for _, name := range report.DamagedObjects {
 			fmt.Println("Damaged:", quoteText(name))
 		}
+		if report.OrphanConfirmation != "" {
+			fmt.Println("Confirmation for --delete-orphans:", report.OrphanConfirmation)
+		}
 		_, err := fmt.Printf("%d rows own %d files. Lost files: %d. Orphaned files: %d.\n", report.RowCount, report.OwnedFileCount, report.LostFileCount, report.OrphanCount)
 		return err
 	})
 	switch {
 	case report.LostFileCount > 0 && !report.IsListingComplete:
-		return fmt.Errorf(`%d files are lost, or on absent disks that the metadata does not know; see "smalti status"`, report.LostFileCount)
+		return fmt.Errorf(`%d files are lost, or on absent disks; see "smalti status"`, report.LostFileCount)
 	case report.LostFileCount > 0:
 		return fmt.Errorf("%d files are lost; upload the damaged objects again, or delete them", report.LostFileCount)
+	case report.OrphanCount > 0 && report.OrphanConfirmation == "":
+		return fmt.Errorf(`%d files have no owner; they can be deleted once no volume disk is absent, and all index nodes are upgraded`, report.OrphanCount)
 	case report.OrphanCount > 0:
-		return fmt.Errorf(`%d files have no owner; "smalti admin index audit --delete-orphans %[1]d" deletes them`, report.OrphanCount)
+		return fmt.Errorf(`%d files have no owner; "smalti admin index audit --delete-orphans %s" deletes them`, report.OrphanCount, report.OrphanConfirmation)
 	}
 	return err
 }
 
-type listRestorePointsCommand struct{}
+type listRestorePointsCommand struct {
+	Newest bool `env:"-" help:"Print only the newest restore point, and fail if there is none."`
+}
 
-func (listRestorePointsCommand) Help() string {
-	return `It needs no index node. Each bootstrap or restore of the index starts a history, and the list has the last state of each, newest first.`
+func (*listRestorePointsCommand) Help() string {
+	return `It needs no index node. Each bootstrap or restore of the index starts a history, and the list has the last state of each, newest first. The command exits with 5 if a file of the archive is unavailable, since that may be a later point.`
 }
 
 type restorePointRecord struct {
@@ -71,13 +79,16 @@ type restorePointRecord struct {
 	ByteCount    int64     `json:"byteCount"`
 }
 
-func (listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) error {
+func (c *listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) error {
 	cluster, err := openClient(&admin.Connection)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	catalog, err := archive.LoadCatalog(ctx, clusterfiles.NewArchiveStorage(cluster))
+	if err := (clusterfiles.Content{Cluster: cluster}).CheckArchiveConfirmed(ctx); err != nil {
+		return err
+	}
+	files, err := clusterfiles.NewArchiveStorage(cluster).ListFiles(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,12 +98,30 @@ func (listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) er
 		fmt.Fprintln(os.Stderr, `Absent volume disks may have later restore points; see "smalti status".`)
 	}
 	records := []restorePointRecord{}
-	for _, history := range slices.Backward(catalog) {
+	for _, history := range slices.Backward(archive.NewCatalog(files)) {
 		if last := history.Summarize(); last.Sequence > 0 {
 			records = append(records, restorePointRecord{last.String(), last.SaveTime.UTC(), last.CheckpointBytes + last.JournalBytes})
 		}
 	}
-	if admin.JSON {
+	if err = archive.CheckAvailable(files); err != nil {
+		err = rpc.Errorf(rpc.Unavailable, "there may be a later restore point: %v", err)
+	}
+	switch {
+	case !c.Newest:
+		return errors.Join(printRestorePoints(records, admin.JSON), err)
+	case err != nil:
+		return err
+	case len(records) == 0:
+		return errors.New("the archive has no restore point")
+	case admin.JSON:
+		return printJSON(records[0])
+	}
+	_, err = fmt.Println(records[0].RestorePoint)
+	return err
+}
+
+func printRestorePoints(records []restorePointRecord, isJSON bool) error {
+	if isJSON {
 		return printJSON(records)
 	}
 	t := newTable("RESTORE POINT", "SAVED", "SIZE")
@@ -100,38 +129,4 @@ func (listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand) er
 		t.addRow(record.RestorePoint, record.SavedAt.Format(time.RFC3339), humanize.IBytes(uint64(record.ByteCount)))
 	}
 	return t.Flush()
-}
-
-type deleteUnreadableCommand struct {
-	Yes bool `env:"-" help:"Delete the files. Without it, the command only counts them."`
-}
-
-func (*deleteUnreadableCommand) Help() string {
-	return `It concerns the files of objects and of the archive that have no proven copy and get 503. First start every volume server that can run, and finish any rebuild and waiver. Afterwards, the audit names the damaged objects.`
-}
-
-func (c *deleteUnreadableCommand) Run(ctx context.Context, admin *AdminCommand) error {
-	cluster, err := openClient(&admin.Connection)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	files, err := clusterfiles.ListUnreadableFiles(ctx, cluster)
-	if err != nil {
-		return err
-	}
-	format := "Unreadable files: %d. Add --yes to delete them.\n"
-	if c.Yes {
-		format = "Deleted %d unreadable files; run \"smalti admin index audit\".\n"
-		for _, file := range files {
-			if err := cluster.WithCollection(file.Collection).Delete(ctx, file.ID.String()); err != nil {
-				return err
-			}
-		}
-	}
-	if admin.JSON {
-		return printJSON(map[string]any{"fileCount": len(files), "deleted": c.Yes})
-	}
-	_, err = fmt.Printf(format, len(files))
-	return err
 }

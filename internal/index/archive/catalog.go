@@ -30,11 +30,13 @@ type File struct {
 	Name       string
 	Size       int64
 	ModifyTime time.Time
+	// Err is set for a listed file that cannot be read at present. Such a file has only its ID.
+	Err error
 }
 
 // Storage has the files. It is safe for concurrent use.
 type Storage interface {
-	// ListFiles may omit files. That can only make the last restore point older, and fewer files obsolete.
+	// ListFiles may omit files, or set their Err. That can only make the last restore point older, and fewer files obsolete.
 	ListFiles(context.Context) ([]File, error)
 	SaveFile(ctx context.Context, name string, content []byte) error
 	ReadFile(context.Context, fileid.ID) ([]byte, error)
@@ -83,12 +85,17 @@ type History struct {
 // Catalog is a listing of the archive, in ascending order of history id.
 type Catalog []*History
 
-// LoadCatalog lists the archive. It ignores the names that it does not know, which a later release may have written.
-func LoadCatalog(ctx context.Context, storage Storage) (catalog Catalog, err error) {
+// LoadCatalog lists the available files of the archive.
+func LoadCatalog(ctx context.Context, storage Storage) (Catalog, error) {
 	files, err := storage.ListFiles(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list the archive of the index: %w", err)
 	}
+	return NewCatalog(files), nil
+}
+
+// NewCatalog ignores the names that it does not know, which a later release may have written.
+func NewCatalog(files []File) (catalog Catalog) {
 	for _, file := range files {
 		catalog.addFile(file)
 	}
@@ -97,7 +104,7 @@ func LoadCatalog(ctx context.Context, storage Storage) (catalog Catalog, err err
 		slices.SortStableFunc(history.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.sequence, b.sequence) })
 		slices.SortStableFunc(history.segments, func(a, b segment) int { return cmp.Compare(a.firstSequence, b.firstSequence) })
 	}
-	return catalog, nil
+	return catalog
 }
 
 // GetHistory returns an empty history if the archive has no file with id.
@@ -196,8 +203,10 @@ func (c Catalog) ListObsoleteFiles(historyID, parentHistoryID int64) []File {
 	if kept == nil {
 		return nil
 	}
-	return append(history.listFilesBefore(kept.sequence), c.GetHistory(parentHistoryID).listFilesBefore(math.MaxUint64)...)
+	return append(history.listFilesBefore(kept.sequence), c.GetHistory(parentHistoryID).listAllFiles()...)
 }
+
+func (h *History) listAllFiles() []File { return h.listFilesBefore(math.MaxUint64) }
 
 func (h *History) listFilesBefore(sequence uint64) (files []File) {
 	for _, c := range h.checkpoints {

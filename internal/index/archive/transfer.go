@@ -80,7 +80,7 @@ func (r *Reader) ListFiles() (files []File) {
 func (r *Reader) ReadPages(ctx context.Context, pages chan<- []byte) error {
 	defer close(pages)
 	for index := range r.base.pageCount {
-		page, err := r.readFile(ctx, r.base.pages[index])
+		page, err := readFile(ctx, r.storage, r.base.pages[index])
 		if err != nil {
 			return err
 		}
@@ -100,13 +100,9 @@ func (r *Reader) ReadCommands(ctx context.Context, apply func([]journal.Record) 
 		if sequence >= r.sequence {
 			break
 		}
-		encoded, err := r.readFile(ctx, s.File)
+		records, err := readSegment(ctx, r.storage, s)
 		if err != nil {
 			return err
-		}
-		records, _ := journal.DecodeRecords(encoded, s.firstSequence)
-		if expectedCount := s.lastSequence - s.firstSequence + 1; uint64(len(records)) != expectedCount {
-			return fmt.Errorf("archive file %s has %d valid commands, expected %d", s.Name, len(records), expectedCount)
 		}
 		if err := apply(records[sequence+1-s.firstSequence : min(s.lastSequence, r.sequence)+1-s.firstSequence]); err != nil {
 			return err
@@ -116,8 +112,20 @@ func (r *Reader) ReadCommands(ctx context.Context, apply func([]journal.Record) 
 	return nil
 }
 
-func (r *Reader) readFile(ctx context.Context, file File) ([]byte, error) {
-	content, err := r.storage.ReadFile(ctx, file.ID)
+func readSegment(ctx context.Context, storage Storage, s segment) ([]journal.Record, error) {
+	encoded, err := readFile(ctx, storage, s.File)
+	if err != nil {
+		return nil, err
+	}
+	records, _ := journal.DecodeRecords(encoded, s.firstSequence)
+	if expectedCount := s.lastSequence - s.firstSequence + 1; uint64(len(records)) != expectedCount {
+		return nil, fmt.Errorf("archive file %s has %d valid commands, expected %d", s.Name, len(records), expectedCount)
+	}
+	return records, nil
+}
+
+func readFile(ctx context.Context, storage Storage, file File) ([]byte, error) {
+	content, err := storage.ReadFile(ctx, file.ID)
 	if err != nil {
 		return nil, fmt.Errorf("read archive file %s: %w", file.Name, err)
 	}

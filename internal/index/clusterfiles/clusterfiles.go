@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,48 +17,100 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-const maxConcurrentStats = 32
+const (
+	maxConcurrentStats = 32
+	// statTimeout bounds the wait for one file of the archive.
+	statTimeout = 3 * time.Second
+)
 
-// visitCollection calls visit with each live file. isComplete is false if absent disks may have more, which can be so forever.
-func visitCollection(ctx context.Context, cluster *client.Client, collection string, visit func(fileid.ID)) (isComplete bool, _ error) {
-	return visitListing(ctx, cluster, &protocol.ListFilesRequest{Collection: &collection}, visit)
-}
-
-func visitListing(ctx context.Context, cluster *client.Client, request *protocol.ListFilesRequest, visit func(fileid.ID)) (isComplete bool, _ error) {
-	for isComplete = true; ; {
+// visitPages calls visit with each page of a listing, until that returns false.
+func visitPages(ctx context.Context, cluster *client.Client, request *protocol.ListFilesRequest, visit func(*protocol.ListFilesResponse) bool) error {
+	for {
 		var page *protocol.ListFilesResponse
 		err := cluster.RetryCall(ctx, func() (err error) {
 			page, err = protocol.ListFiles.CallAny(ctx, cluster.MetadataNodes(), request)
 			return err
 		})
-		if err != nil {
-			return false, err
+		if err != nil || !visit(page) || page.NextStart == 0 {
+			return err
 		}
-		isComplete = isComplete && !page.MayLackVolumes && len(page.UncertainVolumes) == 0
-		for _, files := range page.Volumes {
-			for index, key := range files.Keys {
-				visit(fileid.ID{Volume: files.Volume, BaseKey: key, BatchCount: 1, MAC: files.Macs[index]})
-			}
-		}
-		if request.Start = page.NextStart; page.NextStart == 0 {
-			return isComplete, nil
+		request.Start = page.NextStart
+	}
+}
+
+func visitIDs(page *protocol.ListFilesResponse, visit func(fileid.ID)) {
+	for _, files := range page.Volumes {
+		for index, key := range files.Keys {
+			visit(fileid.ID{Volume: files.Volume, BaseKey: key, BatchCount: 1, MAC: files.Macs[index]})
 		}
 	}
+}
+
+func isPageComplete(page *protocol.ListFilesResponse) bool {
+	return !page.MayLackVolumes && len(page.UncertainVolumes) == 0
+}
+
+// visitCollection calls visit with each live file. isComplete is false if absent disks may have more, which can be so forever.
+func visitCollection(ctx context.Context, cluster *client.Client, collection string, visit func(fileid.ID)) (isComplete bool, _ error) {
+	isComplete = true
+	err := visitPages(ctx, cluster, &protocol.ListFilesRequest{Collection: &collection}, func(page *protocol.ListFilesResponse) bool {
+		isComplete = isComplete && isPageComplete(page)
+		visitIDs(page, visit)
+		return true
+	})
+	return isComplete && err == nil, err
 }
 
 // Content implements indexnode.Files.
 type Content struct{ Cluster *client.Client }
 
-// VisitFiles calls visit with each live file of an object or a part.
+// VisitFiles calls visit with each live file of an object or a part. It fails during the restore of a backup, which saves files ahead of their names.
 func (c Content) VisitFiles(ctx context.Context, visit func(fileid.ID)) (isComplete bool, _ error) {
-	hasAllObjects, err := visitCollection(ctx, c.Cluster, protocol.ObjectCollection, visit)
-	if err != nil {
-		return false, err
+	isComplete = true
+	for _, collection := range []string{protocol.ObjectCollection, protocol.UploadCollection} {
+		var isRestoring bool
+		err := visitPages(ctx, c.Cluster, &protocol.ListFilesRequest{Collection: &collection}, func(page *protocol.ListFilesResponse) bool {
+			isComplete, isRestoring = isComplete && isPageComplete(page), page.IsRestoring
+			visitIDs(page, visit)
+			return !isRestoring
+		})
+		if isRestoring {
+			return false, rpc.Errorf(rpc.Conflict, "the restore of a backup has not finished")
+		} else if err != nil {
+			return false, err
+		}
 	}
-	hasAllUploads, err := visitCollection(ctx, c.Cluster, protocol.UploadCollection, visit)
-	return hasAllObjects && hasAllUploads, err
+	return isComplete, nil
+}
+
+// CheckArchiveConfirmed fails while the metadata may itself be a copy that lacks the newest files of the archive.
+func (c Content) CheckArchiveConfirmed(ctx context.Context) error {
+	var awaitsConfirmation bool
+	err := visitPages(ctx, c.Cluster, &protocol.ListFilesRequest{Collection: new(protocol.IndexCollection)}, func(page *protocol.ListFilesResponse) bool {
+		awaitsConfirmation = page.AwaitsConfirmation
+		return !awaitsConfirmation
+	})
+	if awaitsConfirmation {
+		return rpc.Errorf(rpc.Unavailable, `the volume servers have yet to confirm the metadata's list of the archive; see "smalti status"`)
+	}
+	return err
+}
+
+// CheckUnused fails if the cluster has a file of an object, unless the restore of a backup has saved that ahead of its name.
+func (c Content) CheckUnused(ctx context.Context) error {
+	var hasFiles bool
+	err := visitPages(ctx, c.Cluster, &protocol.ListFilesRequest{Collection: new(protocol.ObjectCollection)}, func(page *protocol.ListFilesResponse) bool {
+		hasFiles = len(page.Volumes) > 0 && !page.IsRestoring
+		return len(page.Volumes) == 0
+	})
+	if hasFiles {
+		return errors.New(`the index is empty, but the cluster has files of S3 objects; restore the index (docs/name-index.md#restore-the-index), ` +
+			`or give up their names with "smalti bootstrap --start-empty --accept-loss"`)
+	}
+	return err
 }
 
 // DeleteFile tries each collection, since a row has only the id. The copy that finishes a resumable upload is in a user's collection.
@@ -95,33 +149,71 @@ func (s *archiveStorage) ListFiles(ctx context.Context) (files []archive.File, e
 	if _, err := visitCollection(ctx, s.files, protocol.IndexCollection, func(id fileid.ID) { files = append(files, archive.File{ID: id}) }); err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentStats)
-	for index := range files {
-		if known, isKnown := (*s.lastListing.Load())[files[index].ID]; isKnown {
+	var (
+		stats         errgroup.Group
+		failedVolumes volumeFailures
+	)
+	stats.SetLimit(maxConcurrentStats)
+	for index, file := range files {
+		if known, isKnown := (*s.lastListing.Load())[file.ID]; isKnown {
 			files[index] = known
 			continue
 		}
-		group.Go(func() error {
-			file := &files[index]
-			info, err := s.files.Stat(ctx, file.ID.String())
-			if errors.Is(err, client.ErrNotFound) {
-				return nil // It was deleted after the listing.
-			}
-			file.Name, file.Size, file.ModifyTime = info.Name, info.Size, info.ModifiedAt
-			return err
+		stats.Go(func() error {
+			files[index] = s.describeFile(ctx, file.ID, &failedVolumes)
+			return ctx.Err()
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := stats.Wait(); err != nil {
 		return nil, err
 	}
-	files = slices.DeleteFunc(files, func(file archive.File) bool { return file.Name == "" })
+	// Such a file was deleted after the listing.
+	files = slices.DeleteFunc(files, func(file archive.File) bool { return errors.Is(file.Err, client.ErrNotFound) })
 	listing := make(map[fileid.ID]archive.File, len(files))
 	for _, file := range files {
-		listing[file.ID] = file
+		if file.Err == nil {
+			listing[file.ID] = file
+		}
 	}
 	s.lastListing.Store(&listing)
 	return files, nil
+}
+
+func (s *archiveStorage) describeFile(ctx context.Context, id fileid.ID, failedVolumes *volumeFailures) archive.File {
+	if err := failedVolumes.checkVolume(id.Volume); err != nil {
+		return archive.File{ID: id, Err: err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, statTimeout)
+	defer cancel()
+	info, err := s.files.Stat(ctx, id.String())
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		failedVolumes.addFailure(id.Volume, err)
+	}
+	return archive.File{ID: id, Name: info.Name, Size: info.Size, ModifyTime: info.ModifiedAt, Err: err}
+}
+
+// volumeFailures keeps an unavailable volume from costing a listing one statTimeout for each of its files.
+type volumeFailures struct {
+	mutex    sync.Mutex
+	byVolume map[uint32][]error
+}
+
+func (f *volumeFailures) addFailure(volume uint32, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byVolume == nil {
+		f.byVolume = map[uint32][]error{}
+	}
+	f.byVolume[volume] = append(f.byVolume[volume], err)
+}
+
+func (f *volumeFailures) checkVolume(volume uint32) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if failures := f.byVolume[volume]; len(failures) >= maxConcurrentStats {
+		return failures[0]
+	}
+	return nil
 }
 
 func (s *archiveStorage) SaveFile(ctx context.Context, name string, content []byte) error {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/journal"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
@@ -25,15 +25,19 @@ const (
 	// The archiver lists the archive again after this many steps, and so fills the gap that a lost file leaves.
 	stepsPerListing    = 60
 	archiveStepTimeout = 5 * time.Minute
+	// pruneTimeout keeps an obsolete file that is unavailable from delaying the next segment.
+	pruneTimeout = 3 * time.Second
+	// minTakeoverInterval is the least unit of the time for which a node waits for a preceding one.
+	minTakeoverInterval = time.Second
 )
 
-// archiver copies the journal and checkpoints to the archive. The first of the nodes that report does that.
-// So does every node without a majority, since it may be the last one with its commands.
+// archiver copies the journal and checkpoints to the archive. A node does that unless one with a lower index
+// has recently succeeded. So does every node without a majority, since it may be the last one with its commands.
 type archiver struct {
 	replica *replica
 	storage archive.Storage
-	// hasCheckedRollback is set once the log has been compared with the archive.
-	hasCheckedRollback bool
+	// predecessorTime is the last success of a node with a lower index, or when this node last had no reason to expect one.
+	predecessorTime time.Time
 	// The remaining fields are zero while another node archives.
 	archiveProgress
 }
@@ -42,8 +46,10 @@ type archiveProgress struct {
 	// archived counts the journal since the start of the last checkpoint.
 	archived        archive.Summary
 	needsCheckpoint bool
-	needsPruning    bool
-	stepCount       int
+	// hasGap is set until a checkpoint has made up for commands that the archive lacks.
+	hasGap       bool
+	needsPruning bool
+	stepCount    int
 
 	cursor journal.Cursor
 	// pending has pendingCount commands that follow archived. They wait while they only report clocks and renew leases.
@@ -56,40 +62,15 @@ type archiveProgress struct {
 	nextKey    []byte
 }
 
-// archiveStatus is the part of an archiver that other goroutines read.
-type archiveStatus struct {
-	mutex sync.Mutex
-	// failureTime is the start of the first of the steps that have failed since the last success, or zero.
-	failureTime time.Time
-	err         error
-}
-
-func (s *archiveStatus) recordStep(startTime time.Time, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.err == nil {
-		s.failureTime = startTime
-	}
-	s.err = err
-}
-
-func (s *archiveStatus) describeFailure() (problem string, durationMs int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.err == nil {
-		return "", 0
-	}
-	return s.err.Error(), time.Since(s.failureTime).Milliseconds()
-}
-
 func (r *replica) runArchiver(ctx context.Context) (err error) {
-	a := &archiver{replica: r, storage: r.node.config.Archive}
+	a := &archiver{replica: r, storage: r.node.config.Archive, predecessorTime: time.Now()}
 	defer func() { err = errors.Join(err, a.resetProgress()) }()
 	return r.repeatStep(ctx, func(ctx context.Context, state *schema.State) error {
 		ctx, cancel := context.WithTimeout(ctx, archiveStepTimeout)
 		defer cancel()
-		startTime, err := time.Now(), a.runStep(ctx, state)
-		if r.archiveStatus.recordStep(startTime, err); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		r.archiveStatus.addSample(state)
+		err := a.runStep(ctx, state)
+		if r.archiveStatus.recordError(err); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 			r.node.config.Logger.Warn("archiving the index failed, and will be repeated", "error", err)
 		}
 		return nil
@@ -101,29 +82,27 @@ func (a *archiver) resetProgress() (err error) {
 		err = a.checkpoint.Close()
 	}
 	a.archiveProgress = archiveProgress{}
+	a.replica.archiveStatus.recordStandby()
 	return err
 }
 
 func (a *archiver) runStep(ctx context.Context, state *schema.State) error {
 	r := a.replica
+	if !hasHistory(state) {
+		r.archiveStatus.recordArchived(state.Sequence)
+	}
 	if state.HistoryId == 0 || !r.log.Status().Intact {
+		a.predecessorTime = time.Now()
 		return a.resetProgress()
 	}
-	hasMajority := r.hasMajority()
-	if hasMajority && !a.hasCheckedRollback {
-		return a.checkRollback(ctx, state.HistoryId)
-	}
-	if hasMajority && !computeWorkShare(state, r.node.config.NodeIndex).includes(0) {
+	if r.hasMajority() && a.hasWorkingPredecessor(ctx, state) && a.checkpoint == nil {
 		return a.resetProgress()
 	}
 	if a.stepCount++; a.archived.HistoryID == 0 || a.stepCount > stepsPerListing && a.checkpoint == nil {
-		catalog, err := archive.LoadCatalog(ctx, a.storage)
-		if err != nil {
+		if err := a.loadProgress(ctx, state); errors.Is(err, errRolledBack) {
+			return a.resetProgress() // The node has nothing to add. Only with a majority can it tell a rollback from its own lag.
+		} else if err != nil {
 			return err
-		}
-		a.archiveProgress = archiveProgress{needsPruning: len(catalog.ListObsoleteFiles(state.HistoryId, state.ParentHistoryId)) > 0}
-		if a.archived = catalog.GetHistory(state.HistoryId).Summarize(); a.archived.Sequence == 0 {
-			a.skipJournal(state.Sequence)
 		}
 	}
 	if err := a.saveJournal(ctx, state.Sequence); err != nil {
@@ -135,27 +114,75 @@ func (a *archiver) runStep(ctx context.Context, state *schema.State) error {
 	return a.pruneArchive(ctx, state)
 }
 
-// checkRollback halts the node if the archive has commands that the log lacks.
-func (a *archiver) checkRollback(ctx context.Context, historyID int64) error {
-	catalog, err := archive.LoadCatalog(ctx, a.storage)
+// hasWorkingPredecessor also takes over what the peers know about the archive. Each node waits one interval longer
+// than the preceding one, so that they do not all start at once.
+func (a *archiver) hasWorkingPredecessor(ctx context.Context, state *schema.State) bool {
+	node := a.replica.node
+	rank := computeWorkShare(state, node.config.NodeIndex).rank
+	if rank < 0 {
+		rank = node.config.NodeIndex
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.LastStep)
+	defer cancel()
+	for _, peer := range node.listPeers(ctx) {
+		other := peer.status.Archiver
+		if other == nil {
+			continue
+		}
+		a.replica.archiveStatus.recordArchived(other.ArchivedSequence)
+		successTime := time.Now().Add(-time.Duration(other.SuccessAgeMs) * time.Millisecond)
+		// A node without a majority succeeds too, but only with the commands that it has.
+		isPredecessor := int(peer.status.NodeIndex) < node.config.NodeIndex && peer.status.Phase == indexrpc.NodeStatus_SERVING
+		if isPredecessor && successTime.After(a.predecessorTime) {
+			a.predecessorTime = successTime
+		}
+	}
+	interval := max(getMaintenanceInterval(state), minTakeoverInterval)
+	return rank > 0 && time.Since(a.predecessorTime) < time.Duration(rank)*interval+interval/2
+}
+
+// loadProgress continues from the last restore point whose files are available.
+func (a *archiver) loadProgress(ctx context.Context, state *schema.State) error {
+	files, err := a.listFiles(ctx, state)
 	if err != nil {
 		return err
 	}
-	if err := a.replica.waitForWrites(ctx, nil); err != nil {
-		return err
-	}
-	a.hasCheckedRollback = true
-	last := catalog.GetHistory(historyID).Summarize()
-	if _, appliedSequence := a.replica.progress.getSequences(); appliedSequence < last.Sequence {
-		return a.replica.log.Halt(fmt.Sprintf(`the archive has command %d and the log ends at %d, so index disks were restored from a copy; `+
-			`restore the index from "smalti admin index restore-points"`, last.Sequence, appliedSequence))
+	catalog := archive.NewCatalog(files)
+	a.archiveProgress = archiveProgress{needsPruning: len(catalog.ListObsoleteFiles(state.HistoryId, state.ParentHistoryId)) > 0}
+	if a.archived = catalog.GetHistory(state.HistoryId).Summarize(); a.archived.Sequence == 0 {
+		a.skipJournal(state.Sequence)
 	}
 	return nil
 }
 
+// listFiles fails if the log may be a copy, whose commands must not be joined to those of the original.
+func (a *archiver) listFiles(ctx context.Context, state *schema.State) ([]archive.File, error) {
+	r := a.replica
+	if r.isConfirmed() || r.log.HasEverLapsed() {
+		return a.storage.ListFiles(ctx)
+	}
+	files, err := r.listConfirmedArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return files, r.compareWithArchive(ctx, state, files)
+}
+
+// recordSuccess publishes the progress. Commands that change nothing count as archived.
+func (a *archiver) recordSuccess() {
+	sequence := a.archived.Sequence
+	if a.hasGap {
+		sequence = 0
+	} else if !a.hasPendingChanges {
+		sequence += a.pendingCount
+	}
+	a.replica.archiveStatus.recordSuccess(sequence)
+}
+
 // skipJournal continues after sequence, and leaves the gap to a checkpoint.
 func (a *archiver) skipJournal(sequence uint64) {
-	a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges, a.needsCheckpoint = sequence, nil, 0, false, true
+	a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges = sequence, nil, 0, false
+	a.needsCheckpoint, a.hasGap = true, true
 }
 
 func (a *archiver) getFileBytes() int {
@@ -173,8 +200,10 @@ func (a *archiver) saveJournal(ctx context.Context, appliedSequence uint64) erro
 			a.archived.JournalBytes += int64(len(a.pending))
 			a.archived.SegmentCount++
 			a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges = lastSequence, nil, 0, false
+			a.recordSuccess()
 		}
 		if isAtEnd {
+			a.recordSuccess()
 			return nil
 		}
 		records, err := a.replica.journal.Read(&a.cursor, lastSequence+1, int64(a.replica.node.config.Limits.PageBytes))
@@ -217,8 +246,11 @@ func (a *archiver) continueCheckpoint(ctx context.Context) error {
 		a.archived.CheckpointBytes += int64(len(page))
 		if a.nextKey = nextKey; nextKey == nil {
 			err, a.checkpoint, a.needsPruning = a.checkpoint.Close(), nil, true
+			a.hasGap = a.needsCheckpoint
+			a.recordSuccess()
 			return err
 		}
+		a.recordSuccess()
 		node.limitRate(ctx, pageStartTime, len(page))
 	}
 	return nil
@@ -243,12 +275,13 @@ func (a *archiver) pruneArchive(ctx context.Context, state *schema.State) error 
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	a.needsPruning = false // The next listing finds what remains.
+	ctx, cancel := context.WithTimeout(ctx, pruneTimeout)
+	defer cancel()
+	var group errgroup.Group
 	group.SetLimit(maxConcurrentDeletes)
 	for _, file := range catalog.ListObsoleteFiles(state.HistoryId, state.ParentHistoryId) {
 		group.Go(func() error { return a.storage.DeleteFile(ctx, file.ID) })
 	}
-	err = group.Wait()
-	a.needsPruning = err != nil
-	return err
+	return group.Wait()
 }

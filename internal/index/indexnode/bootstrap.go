@@ -3,6 +3,7 @@ package indexnode
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,19 @@ func Bootstrap(ctx context.Context, config Config) error {
 		return err
 	} else if generation > 0 {
 		return fmt.Errorf("%w: %s", replog.ErrBootstrapped, config.Directory)
+	}
+	if entries, err := config.FS.ReadDir(config.Directory); err != nil {
+		return err
+	} else if slices.Contains(entries, logDirectoryName) {
+		return fmt.Errorf("%w: %s", replog.ErrBootstrapped, config.Directory)
+	}
+	if config.StartsEmpty || config.RestorePoint != (archive.Point{}) {
+		err = config.writeWaiver(ctx)
+	} else {
+		err = config.removeWaiver()
+	}
+	if err != nil {
+		return err
 	}
 	logConfig := config.newLogConfig(nil)
 	if config.RestorePoint != (archive.Point{}) {

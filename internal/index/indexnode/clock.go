@@ -19,9 +19,11 @@ const (
 	idleReportInterval = 5 * time.Second
 	// maxWriteTimeLag is the age of the log time at which a write waits for new reports.
 	maxWriteTimeLag = 2 * names.ReportInterval
-	// A write that has waited for refreshTimeout proceeds with the old time.
+	// refreshTimeout is the wait for the reports of a majority, after which they are requested again.
 	refreshTimeout = 2 * timeouts.Ping
 )
+
+var errStaleLogTime = rpc.Errorf(rpc.Unavailable, "no majority of the index nodes has reported its clock")
 
 // repeatedTask shares one run of a function among concurrent callers.
 type repeatedTask struct {
@@ -32,9 +34,13 @@ type repeatedTask struct {
 }
 
 func (t *repeatedTask) isOlderThan(age time.Duration) bool {
+	return !t.hasSucceededSince(time.Now().Add(-age))
+}
+
+func (t *repeatedTask) hasSucceededSince(minStartTime time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return time.Since(t.successTime) > age
+	return !t.successTime.Before(minStartTime)
 }
 
 func (t *repeatedTask) startRun(run func() error) <-chan singleflight.Result {
@@ -67,35 +73,46 @@ func (r *replica) reportPeriodically(ctx context.Context) error {
 
 // reportClock returns once the log has a recent report of this node.
 func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, error) {
-	if !r.ownReport.isOlderThan(names.ReportInterval / 2) {
-		return new(rpc.Bytes), nil
+	// A run in progress may have read the clock long before this call.
+	for minStartTime := time.Now().Add(-names.ReportInterval / 2); !r.ownReport.hasSucceededSince(minStartTime); {
+		if err := r.waitUntilConfirmed(ctx); err != nil {
+			return nil, err
+		}
+		if outcome := <-r.ownReport.startRun(func() error { return r.commitReport(ctx) }); outcome.Err != nil {
+			return nil, outcome.Err
+		}
 	}
-	outcome := <-r.ownReport.startRun(func() error {
-		config := &r.node.config
-		command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), time.Now())
-		command.GetReportNode().Report.Settings = config.Settings
-		if !r.hasMajority() {
-			r.outageEndTime.Store(new(time.Now()))
-		}
-		if _, err := r.commitCommand(ctx, command); err != nil {
-			return err
-		}
-		// No other role witnesses this log. Unconfirmed, it would exchange positions 33 times a second.
-		return r.log.Confirm()
-	})
-	return new(rpc.Bytes), outcome.Err
+	return new(rpc.Bytes), nil
+}
+
+func (r *replica) commitReport(ctx context.Context) error {
+	config := &r.node.config
+	command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), time.Now())
+	command.GetReportNode().Report.Settings = config.Settings
+	if !r.hasMajority() {
+		r.outageEndTime.Store(new(time.Now()))
+	}
+	_, err := r.commitCommand(ctx, command)
+	return err
 }
 
 func (r *replica) hasMajority() bool { return !r.ownReport.isOlderThan(2 * idleReportInterval) }
 
-// refreshLogTime keeps the modification time of a write close to the real time.
-func (r *replica) refreshLogTime() {
-	if !r.majorityReport.isOlderThan(names.ReportInterval) {
-		return
+// refreshLogTime returns nil once a majority has reported its clocks at most maxWriteTimeLag before the call. With an
+// older log time, a write would be backdated and expire early.
+func (r *replica) refreshLogTime(ctx context.Context) error {
+	minStartTime := time.Now().Add(-maxWriteTimeLag)
+	if r.majorityReport.isOlderThan(names.ReportInterval) {
+		r.majorityReport.startRun(r.requestReports)
 	}
-	if done := r.majorityReport.startRun(r.requestReports); r.majorityReport.isOlderThan(maxWriteTimeLag) {
-		<-done
+	for !r.majorityReport.hasSucceededSince(minStartTime) {
+		select {
+		case <-r.majorityReport.startRun(r.requestReports):
+		case <-ctx.Done():
+			return errStaleLogTime
+		}
 	}
+	return nil
 }
 
 // requestReports asks every node for a report, and waits for a majority.

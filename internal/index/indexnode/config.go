@@ -26,11 +26,13 @@ type Config struct {
 	Limits    Limits
 	// FS is nil for the operating system's.
 	FS vfs.FS
-	// Archive may be nil without a RestorePoint.
+	// Archive may be nil without RestorePoint and StartsEmpty.
 	Archive archive.Storage
 	// RestorePoint, unless zero, is the state that Bootstrap starts from. It is part of the identity of
 	// the index, so nodes and directories from before the restore are refused.
 	RestorePoint archive.Point
+	// StartsEmpty makes Bootstrap give up the names of an earlier index. Otherwise an empty index does not serve beside its files.
+	StartsEmpty bool
 
 	// Bootstrap does not use the remaining fields. Logger and Audit may be nil.
 	Authorize func(*http.Request) (rpc.Grant, error)
@@ -50,10 +52,16 @@ type Config struct {
 
 // Files are the cluster's files that rows own.
 type Files interface {
-	// VisitFiles calls visit with each live file. isComplete is false if absent disks may have more.
+	// VisitFiles calls visit with each live file. isComplete is false if absent disks may have more. It fails during the restore of a backup.
 	VisitFiles(ctx context.Context, visit func(fileid.ID)) (isComplete bool, _ error)
+	// VisitUnreadableFiles calls visit with each live file that no replica serves. isFinal is false if one may return.
+	VisitUnreadableFiles(ctx context.Context, visit func(fileid.ID)) (isFinal bool, _ error)
 	// DeleteFile commits the tombstone of a file, which may be unsaved.
 	DeleteFile(context.Context, fileid.ID) error
+	// CheckArchiveConfirmed fails while a listing of the archive may come from outdated metadata.
+	CheckArchiveConfirmed(context.Context) error
+	// CheckUnused fails if the cluster has files that an earlier index named.
+	CheckUnused(context.Context) error
 }
 
 // Limits tunes a node. No value affects safety, and a zero field selects its default.

@@ -13,6 +13,8 @@
 //     thus never drops its copy of a command from the log before it has another.
 //   - The journal is trimmed only up to the sequence that the store has flushed.
 //   - A reply follows the applier. A read waits for its log round, and then for the applier.
+//   - After a restart of a majority, the log grows and serves only once it is compared with the archive.
+//   - A garbage file is deleted only once a restore point has the command that made it garbage.
 //
 // # Catching up
 //
@@ -24,6 +26,7 @@
 // # Directory
 //
 //	lock
+//	waiver              after a bootstrap that accepted a loss: the ids of the archive's files then, one on each line
 //	log/                the replicated log; its snapshot record 0 is the counter, 8 bytes big-endian
 //	state-N/identity    the text "format 1 of cluster ID", and its big-endian CRC-32
 //	state-N/journal/    see package journal

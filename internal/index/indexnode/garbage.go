@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 
 // collectGarbage deletes this node's share of the due files. A row is removed only after the cluster has
 // committed the file's tombstone, which also refuses an upload that is still running.
+//
+// A file waits until a restore point has its due time, and so the command that made it garbage. Otherwise a
+// restore would bring back its name.
 func (r *replica) collectGarbage(ctx context.Context, _ *schema.State) error {
 	var (
 		last          *schema.Garbage
@@ -39,6 +43,10 @@ func (r *replica) collectGarbage(ctx context.Context, _ *schema.State) error {
 		}
 		if last == nil {
 			r.recordGarbageLag(state, entries)
+		}
+		if r.node.config.Archive != nil {
+			archivedTimeMs := r.archiveStatus.getArchivedTimeMs()
+			entries = slices.DeleteFunc(entries, func(entry *schema.Garbage) bool { return entry.DueTimeMs > archivedTimeMs })
 		}
 		if len(entries) == 0 || ctx.Err() != nil {
 			return nil

@@ -62,10 +62,10 @@ func (r *replica) repeatStep(ctx context.Context, step func(context.Context, *sc
 	return nil
 }
 
-// repeatMaintenance is repeatStep for a step that needs a majority.
+// repeatMaintenance is repeatStep for a step that needs a majority and a confirmed log.
 func (r *replica) repeatMaintenance(ctx context.Context, step func(context.Context, *schema.State) error) error {
 	return r.repeatStep(ctx, func(ctx context.Context, state *schema.State) error {
-		if !r.hasMajority() {
+		if !r.hasMajority() || !r.isConfirmed() {
 			return nil
 		}
 		return step(ctx, state)

@@ -36,6 +36,8 @@ type replica struct {
 	garbageLagMs  atomic.Int64
 	archiveStatus archiveStatus
 	auditMutex    sync.Mutex
+	// historyProblem is why the last comparison with the archive failed, or nil.
+	historyProblem atomic.Pointer[error]
 }
 
 func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
@@ -74,6 +76,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 			_, err := n.config.selectGeneration(generation)
 			return err
 		})
+		group.Go(func() error { return r.confirmHistory(ctx) })
 		group.Go(func() error { return r.reportPeriodically(ctx) })
 		group.Go(func() error { return r.raiseVersion(ctx) })
 		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })

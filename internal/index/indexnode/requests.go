@@ -90,11 +90,16 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
+	if err := r.waitUntilConfirmed(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.node.config.Audit.Record(ctx, r.describeAdminOperations(command)...); err != nil {
 		return nil, err
 	}
 	if len(command.GetBatch().GetOperations()) > 0 || command.GetOpenLease() != nil {
-		r.refreshLogTime()
+		if err := r.refreshLogTime(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return r.commitCommand(ctx, command)
 }
@@ -156,9 +161,19 @@ func (r *replica) runQuery(ctx context.Context, query *schema.Query) (*schema.Qu
 	return result, err
 }
 
-// waitForWrites returns once the store has every command with one of conflictKeys that was committed
-// before the call. nil stands for all keys.
+// waitForWrites is waitForLog on a confirmed log.
 func (r *replica) waitForWrites(ctx context.Context, conflictKeys []uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	if err := r.waitUntilConfirmed(ctx); err != nil {
+		return err
+	}
+	return r.waitForLog(ctx, conflictKeys)
+}
+
+// waitForLog returns once the store has every command with one of conflictKeys that was committed
+// before the call. nil stands for all keys.
+func (r *replica) waitForLog(ctx context.Context, conflictKeys []uint64) error {
 	if r.progress.isLagging(time.Now()) {
 		return errLagging
 	}

@@ -2,8 +2,6 @@ package indexnode
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,11 +15,6 @@ import (
 // restoreState creates the first generation from the archive, and returns the log's initial state. The
 // result depends only on c.RestorePoint, so it is the same on every node.
 func (c Config) restoreState(ctx context.Context) (replog.Changes, error) {
-	if entries, err := c.FS.ReadDir(c.Directory); err != nil {
-		return nil, err
-	} else if slices.Contains(entries, logDirectoryName) {
-		return nil, fmt.Errorf("%w: %s", replog.ErrBootstrapped, c.Directory)
-	}
 	reader, err := archive.NewReader(ctx, c.Archive, c.RestorePoint)
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		status.Phase = indexrpc.NodeStatus_JOINING
 	case logStatus.Downloading || r.progress.isLagging(time.Now()):
 		status.Phase = indexrpc.NodeStatus_LAGGING
-	case !r.hasMajority():
+	case !r.hasMajority() || !r.isConfirmed():
 		status.Phase = indexrpc.NodeStatus_ISOLATED
 	default:
 		status.Phase = indexrpc.NodeStatus_SERVING
@@ -46,7 +46,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 	status.IsIntact, status.Problem, status.DigestSamples = logStatus.Intact, logStatus.Problem, r.digests.listSamples()
 	_, status.AppliedSequence = r.progress.getSequences()
 	status.FirstJournalSequence, _ = r.journal.GetRange()
-	status.ArchiveProblem, status.ArchiveLagMs = r.archiveStatus.describeFailure()
+	r.archiveStatus.fillStatus(status)
 	status.GarbageLagMs = r.garbageLagMs.Load()
 	return status
 }
@@ -63,7 +63,7 @@ func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest)
 	return status, nil
 }
 
-// CheckReady returns nil if the node votes, reaches a majority and has caught up with it.
+// CheckReady returns nil if the node votes, reaches a majority, has caught up with it, and its log is confirmed.
 func (n *Node) CheckReady(ctx context.Context) error {
 	r := n.replica.Load()
 	if r == nil {

@@ -35,7 +35,7 @@ const (
 	// The node votes, but refuses requests until it has applied the log.
 	NodeStatus_LAGGING NodeStatus_Phase = 3
 	NodeStatus_SERVING NodeStatus_Phase = 4
-	// The node votes, but has committed no report of its clock lately.
+	// The node votes, but has committed no report of its clock lately, or its log is not confirmed.
 	NodeStatus_ISOLATED NodeStatus_Phase = 5
 )
 
@@ -157,12 +157,15 @@ type NodeStatus struct {
 	// All nodes must have the same.
 	SecretKeyFingerprint uint64 `protobuf:"fixed64,13,opt,name=secret_key_fingerprint,json=secretKeyFingerprint,proto3" json:"secret_key_fingerprint,omitempty"`
 	Version              string `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
-	// Why archiving fails on this node, and for how long it has.
+	// Why archiving fails on this node.
 	ArchiveProblem string `protobuf:"bytes,15,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
-	ArchiveLagMs   int64  `protobuf:"varint,16,opt,name=archive_lag_ms,json=archiveLagMs,proto3" json:"archive_lag_ms,omitempty"`
-	Zone           string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The age of the oldest change that the node does not know to be in a restore point.
+	ArchiveLagMs int64 `protobuf:"varint,16,opt,name=archive_lag_ms,json=archiveLagMs,proto3" json:"archive_lag_ms,omitempty"`
+	// Set while this node archives.
+	Archiver      *ArchiverStatus `protobuf:"bytes,40,opt,name=archiver,proto3" json:"archiver,omitempty"`
+	Zone          string          `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -314,11 +317,72 @@ func (x *NodeStatus) GetArchiveLagMs() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetArchiver() *ArchiverStatus {
+	if x != nil {
+		return x.Archiver
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
 	}
 	return ""
+}
+
+type ArchiverStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest restore point has every change up to this command. It is 0 until there is a complete checkpoint.
+	ArchivedSequence uint64 `protobuf:"varint,1,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	// The time since the node last saved a file, or found nothing to save.
+	SuccessAgeMs  int64 `protobuf:"varint,2,opt,name=success_age_ms,json=successAgeMs,proto3" json:"success_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiverStatus) Reset() {
+	*x = ArchiverStatus{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiverStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiverStatus) ProtoMessage() {}
+
+func (x *ArchiverStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiverStatus.ProtoReflect.Descriptor instead.
+func (*ArchiverStatus) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiverStatus) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
+	}
+	return 0
+}
+
+func (x *ArchiverStatus) GetSuccessAgeMs() int64 {
+	if x != nil {
+		return x.SuccessAgeMs
+	}
+	return 0
 }
 
 type DigestSample struct {
@@ -331,7 +395,7 @@ type DigestSample struct {
 
 func (x *DigestSample) Reset() {
 	*x = DigestSample{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +407,7 @@ func (x *DigestSample) String() string {
 func (*DigestSample) ProtoMessage() {}
 
 func (x *DigestSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +420,7 @@ func (x *DigestSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestSample.ProtoReflect.Descriptor instead.
 func (*DigestSample) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DigestSample) GetSequence() uint64 {
@@ -384,7 +448,7 @@ type Requester struct {
 
 func (x *Requester) Reset() {
 	*x = Requester{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +460,7 @@ func (x *Requester) String() string {
 func (*Requester) ProtoMessage() {}
 
 func (x *Requester) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +473,7 @@ func (x *Requester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requester.ProtoReflect.Descriptor instead.
 func (*Requester) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Requester) GetClusterId() string {
@@ -436,7 +500,7 @@ type ReadJournalRequest struct {
 
 func (x *ReadJournalRequest) Reset() {
 	*x = ReadJournalRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +512,7 @@ func (x *ReadJournalRequest) String() string {
 func (*ReadJournalRequest) ProtoMessage() {}
 
 func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +525,7 @@ func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadJournalRequest.ProtoReflect.Descriptor instead.
 func (*ReadJournalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadJournalRequest) GetRequester() *Requester {
@@ -488,7 +552,7 @@ type ReadJournalResponse struct {
 
 func (x *ReadJournalResponse) Reset() {
 	*x = ReadJournalResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +564,7 @@ func (x *ReadJournalResponse) String() string {
 func (*ReadJournalResponse) ProtoMessage() {}
 
 func (x *ReadJournalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +577,7 @@ func (x *ReadJournalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadJournalResponse.ProtoReflect.Descriptor instead.
 func (*ReadJournalResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadJournalResponse) GetRecords() []byte {
@@ -535,7 +599,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +611,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +624,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadCheckpointRequest) GetRequester() *Requester {
@@ -598,7 +662,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +674,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +687,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadCheckpointResponse) GetPage() []byte {
@@ -657,7 +721,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +733,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +746,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -694,15 +758,15 @@ func (x *NodeList) GetAddresses() []string {
 
 type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not 0, the orphans are deleted, provided that there are exactly this many.
-	DeletedOrphanCount uint64 `protobuf:"varint,1,opt,name=deleted_orphan_count,json=deletedOrphanCount,proto3" json:"deleted_orphan_count,omitempty"`
+	// If not empty, the orphans are deleted, provided that this is their AuditResponse.orphan_confirmation.
+	OrphanConfirmation string `protobuf:"bytes,2,opt,name=orphan_confirmation,json=orphanConfirmation,proto3" json:"orphan_confirmation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +778,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,14 +791,14 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *AuditRequest) GetDeletedOrphanCount() uint64 {
+func (x *AuditRequest) GetOrphanConfirmation() string {
 	if x != nil {
-		return x.DeletedOrphanCount
+		return x.OrphanConfirmation
 	}
-	return 0
+	return ""
 }
 
 type AuditResponse struct {
@@ -743,7 +807,7 @@ type AuditResponse struct {
 	OwnedFileCount uint64                 `protobuf:"varint,2,opt,name=owned_file_count,json=ownedFileCount,proto3" json:"owned_file_count,omitempty"`
 	// Live files of the index's collections that no row owns.
 	OrphanCount uint64 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
-	// Files of objects and parts that are not live.
+	// Files of objects and parts that are not live, or cannot be read.
 	LostFileCount uint64 `protobuf:"varint,4,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"`
 	// The first owners of those, as BUCKET/NAME.
 	DamagedObjects []string `protobuf:"bytes,5,rep,name=damaged_objects,json=damagedObjects,proto3" json:"damaged_objects,omitempty"`
@@ -751,13 +815,15 @@ type AuditResponse struct {
 	GarbageFileCount uint64 `protobuf:"varint,6,opt,name=garbage_file_count,json=garbageFileCount,proto3" json:"garbage_file_count,omitempty"`
 	// Otherwise absent volume disks may have the lost files.
 	IsListingComplete bool `protobuf:"varint,7,opt,name=is_listing_complete,json=isListingComplete,proto3" json:"is_listing_complete,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Identifies the set of the orphans, if there are any and the listing is complete.
+	OrphanConfirmation string `protobuf:"bytes,8,opt,name=orphan_confirmation,json=orphanConfirmation,proto3" json:"orphan_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +835,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +848,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditResponse) GetRowCount() uint64 {
@@ -834,13 +900,20 @@ func (x *AuditResponse) GetIsListingComplete() bool {
 	return false
 }
 
+func (x *AuditResponse) GetOrphanConfirmation() string {
+	if x != nil {
+		return x.OrphanConfirmation
+	}
+	return ""
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xca\x06\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\x87\a\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -862,7 +935,8 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x16secret_key_fingerprint\x18\r \x01(\x06R\x14secretKeyFingerprint\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12'\n" +
 	"\x0farchive_problem\x18\x0f \x01(\tR\x0earchiveProblem\x12$\n" +
-	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\x12\x12\n" +
+	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\x12;\n" +
+	"\barchiver\x18( \x01(\v2\x1f.smalti.indexrpc.ArchiverStatusR\barchiver\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
@@ -870,7 +944,10 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\aJOINING\x10\x02\x12\v\n" +
 	"\aLAGGING\x10\x03\x12\v\n" +
 	"\aSERVING\x10\x04\x12\f\n" +
-	"\bISOLATED\x10\x05\"B\n" +
+	"\bISOLATED\x10\x05\"c\n" +
+	"\x0eArchiverStatus\x12+\n" +
+	"\x11archived_sequence\x18\x01 \x01(\x04R\x10archivedSequence\x12$\n" +
+	"\x0esuccess_age_ms\x18\x02 \x01(\x03R\fsuccessAgeMs\"B\n" +
 	"\fDigestSample\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"I\n" +
@@ -893,9 +970,9 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
 	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\"(\n" +
 	"\bNodeList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
-	"\fAuditRequest\x120\n" +
-	"\x14deleted_orphan_count\x18\x01 \x01(\x04R\x12deletedOrphanCount\"\xa8\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"E\n" +
+	"\fAuditRequest\x12/\n" +
+	"\x13orphan_confirmation\x18\x02 \x01(\tR\x12orphanConfirmationJ\x04\b\x01\x10\x02\"\xd9\x02\n" +
 	"\rAuditResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12(\n" +
 	"\x10owned_file_count\x18\x02 \x01(\x04R\x0eownedFileCount\x12!\n" +
@@ -903,7 +980,8 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x0flost_file_count\x18\x04 \x01(\x04R\rlostFileCount\x12'\n" +
 	"\x0fdamaged_objects\x18\x05 \x03(\tR\x0edamagedObjects\x12,\n" +
 	"\x12garbage_file_count\x18\x06 \x01(\x04R\x10garbageFileCount\x12.\n" +
-	"\x13is_listing_complete\x18\a \x01(\bR\x11isListingCompleteB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\x13is_listing_complete\x18\a \x01(\bR\x11isListingComplete\x12/\n" +
+	"\x13orphan_confirmation\x18\b \x01(\tR\x12orphanConfirmationB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once
@@ -918,31 +996,33 @@ func file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexrpc_indexrpc_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(NodeStatus_Phase)(0),          // 0: smalti.indexrpc.NodeStatus.Phase
 	(*StatusRequest)(nil),          // 1: smalti.indexrpc.StatusRequest
 	(*NodeStatus)(nil),             // 2: smalti.indexrpc.NodeStatus
-	(*DigestSample)(nil),           // 3: smalti.indexrpc.DigestSample
-	(*Requester)(nil),              // 4: smalti.indexrpc.Requester
-	(*ReadJournalRequest)(nil),     // 5: smalti.indexrpc.ReadJournalRequest
-	(*ReadJournalResponse)(nil),    // 6: smalti.indexrpc.ReadJournalResponse
-	(*ReadCheckpointRequest)(nil),  // 7: smalti.indexrpc.ReadCheckpointRequest
-	(*ReadCheckpointResponse)(nil), // 8: smalti.indexrpc.ReadCheckpointResponse
-	(*NodeList)(nil),               // 9: smalti.indexrpc.NodeList
-	(*AuditRequest)(nil),           // 10: smalti.indexrpc.AuditRequest
-	(*AuditResponse)(nil),          // 11: smalti.indexrpc.AuditResponse
+	(*ArchiverStatus)(nil),         // 3: smalti.indexrpc.ArchiverStatus
+	(*DigestSample)(nil),           // 4: smalti.indexrpc.DigestSample
+	(*Requester)(nil),              // 5: smalti.indexrpc.Requester
+	(*ReadJournalRequest)(nil),     // 6: smalti.indexrpc.ReadJournalRequest
+	(*ReadJournalResponse)(nil),    // 7: smalti.indexrpc.ReadJournalResponse
+	(*ReadCheckpointRequest)(nil),  // 8: smalti.indexrpc.ReadCheckpointRequest
+	(*ReadCheckpointResponse)(nil), // 9: smalti.indexrpc.ReadCheckpointResponse
+	(*NodeList)(nil),               // 10: smalti.indexrpc.NodeList
+	(*AuditRequest)(nil),           // 11: smalti.indexrpc.AuditRequest
+	(*AuditResponse)(nil),          // 12: smalti.indexrpc.AuditResponse
 }
 var file_internal_index_indexrpc_indexrpc_proto_depIdxs = []int32{
 	0, // 0: smalti.indexrpc.NodeStatus.phase:type_name -> smalti.indexrpc.NodeStatus.Phase
-	3, // 1: smalti.indexrpc.NodeStatus.digest_samples:type_name -> smalti.indexrpc.DigestSample
-	4, // 2: smalti.indexrpc.ReadJournalRequest.requester:type_name -> smalti.indexrpc.Requester
-	4, // 3: smalti.indexrpc.ReadCheckpointRequest.requester:type_name -> smalti.indexrpc.Requester
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: smalti.indexrpc.NodeStatus.digest_samples:type_name -> smalti.indexrpc.DigestSample
+	3, // 2: smalti.indexrpc.NodeStatus.archiver:type_name -> smalti.indexrpc.ArchiverStatus
+	5, // 3: smalti.indexrpc.ReadJournalRequest.requester:type_name -> smalti.indexrpc.Requester
+	5, // 4: smalti.indexrpc.ReadCheckpointRequest.requester:type_name -> smalti.indexrpc.Requester
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexrpc_indexrpc_proto_init() }
@@ -956,7 +1036,7 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexrpc_indexrpc_proto_rawDesc), len(file_internal_index_indexrpc_indexrpc_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

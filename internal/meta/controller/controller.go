@@ -27,6 +27,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
@@ -79,6 +80,7 @@ type Log interface {
 
 // Controller turns the state of a cluster into the commands that maintain it.
 type Controller struct {
+	peers       *rpc.Pool
 	config      Config
 	state       *metadata.State
 	log         Log
@@ -132,7 +134,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		config: config, state: state, log: log, logger: environment.Logger, copysets: scheduler.NewCopysetIndex(state),
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
-		retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
+		peers: environment.Peers, retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
 	}
 	c.collections.volumesRequested, c.collections.expiries, c.collections.audit = async.NewSignal(), map[uint32]expirySchedule{}, environment.Audit
 	c.metrics = newMetrics(environment.Metrics, c)

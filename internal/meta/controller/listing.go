@@ -18,10 +18,6 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 	}
 	startVolume, startKey := protocol.UnpackFile(request.Start)
 	response, remainingCount := &protocol.ListFilesResponse{OmitsHeldFiles: request.OmitsHeldFiles}, filePageSize
-	listKeys := c.state.ListLiveKeys
-	if request.OmitsHeldFiles {
-		listKeys = c.state.ListKeysWithoutHolder
-	}
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
 	response.AwaitsConfirmation = c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
 	response.MayLackVolumes = c.state.HasUnseenVolumes() || response.AwaitsConfirmation
@@ -42,6 +38,10 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		}
 		if volume.ID != startVolume {
 			startKey = 0
+		}
+		listKeys := c.state.ListKeysWithoutHolder
+		if !request.OmitsHeldFiles || request.IncludesUndecodableFiles && len(c.listLostShards(volume)) > 0 {
+			listKeys = c.state.ListLiveKeys
 		}
 		keys := listKeys(volume.ID, startKey, remainingCount)
 		if len(keys) == 0 {

@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,7 +60,9 @@ func (p *problemList) addIndexProblems(nodes []IndexNode) {
 		return node.Address + " (" + node.Cause + ")", node.status.GetNotReady() != ""
 	})
 	addEach(p, "Index nodes that cannot archive", nodes, func(node IndexNode) (string, bool) {
-		return node.Address + " (" + node.status.GetArchiveProblem() + ")", node.status.GetArchiveLagMs() > maxArchiveLag.Milliseconds()
+		lag := time.Duration(node.status.GetArchiveLagMs()) * time.Millisecond
+		cause := cmp.Or(node.status.GetArchiveProblem(), fmt.Sprintf("no restore point has its changes of the last %s", lag.Round(time.Second)))
+		return node.Address + " (" + cause + ")", lag > maxArchiveLag
 	})
 	p.add(len(fingerprints) > 1, "The index nodes have different secret key files, so access keys fail at some of them")
 	p.add(garbageLag > maxGarbageLag, fmt.Sprintf("The files of deleted objects have waited %s for their deletion; the logs of the index nodes say why", garbageLag.Round(time.Minute)))

@@ -60,6 +60,7 @@ func New(manager *replica.Manager, cache *readcache.Cache) *Service {
 	s.peers.service = s
 	protocol.CheckFiles.HandleInline(config.RPC, s.handleCheckFiles)
 	protocol.ReadCopy.HandleInline(config.RPC, s.handleReadCopy)
+	protocol.FindOwnCopy.Handle(config.RPC, s.findOwnCopy)
 	protocol.OfferDisplacedCopy.Handle(config.RPC, s.recordOffer)
 	return s
 }

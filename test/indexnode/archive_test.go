@@ -1,0 +1,188 @@
+package indexnode
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/indexnode"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// archiveDelay is an interval of the archiver, and its upload.
+const archiveDelay = 6 * time.Second
+
+// requireRefusal requires that no node answers a query or a write for duration.
+func (s *archivedSimulation) requireRefusal(duration time.Duration) {
+	s.t.Helper()
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+		for _, node := range s.client.nodes {
+			ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+			_, queryErr := indexrpc.Query.Call(ctx, node, newListing(1, "", nil))
+			_, submitErr := indexrpc.Submit.Call(ctx, node, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{}}))
+			cancel()
+			require.Error(s.t, queryErr)
+			require.Error(s.t, submitErr)
+		}
+	}
+}
+
+// makeGarbage queues one file, which is due after a second.
+func (s *archivedSimulation) makeGarbage() {
+	ids := [][]byte{schema.EncodeFileID(fileid.ID{Volume: 2, BatchCount: 1, MAC: 1})}
+	_, err := s.client.openSession(s.t).submitBatch(s.t.Context(),
+		&schema.Operation{Kind: &schema.Operation_ChangeSettings{ChangeSettings: &schema.Settings{GarbageDelayMs: 1000}}},
+		&schema.Operation{Kind: &schema.Operation_ClaimFiles{ClaimFiles: &schema.ClaimFiles{FileIds: ids}}},
+		&schema.Operation{Kind: &schema.Operation_ReleaseFiles{ReleaseFiles: &schema.ReleaseFiles{FileIds: ids}}})
+	require.NoError(s.t, err)
+}
+
+func TestCopiesFromBeforeAnArchivedWriteNeverServe(t *testing.T) {
+	for name, faults := range map[string]storageFaults{"storage up": {}, "storage down": {isDown: true}, "last file unavailable": {unavailableMAC: 2}} {
+		t.Run(name, func(t *testing.T) {
+			runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+				bucketID := s.client.createBucket(t)
+				time.Sleep(archiveDelay)
+				copies := s.copyDisks()
+				s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "archived"))
+				s.storage.setFaults(faults)
+				s.restartOnDisks(copies)
+				s.requireRefusal(20 * time.Second)
+				s.storage.setFaults(storageFaults{})
+				s.requireRefusal(5 * time.Second)
+				require.ErrorContains(t, s.hosts[0].node.CheckReady(t.Context()), "has halted")
+			})
+		})
+	}
+}
+
+func TestCopiesFromBeforeTheFirstBucketNeverServe(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		s.client.openSession(t)
+		copies := s.copyDisks()
+		s.requireArchivedWithin(archiveDelay, s.putObject(s.client.createBucket(t), "archived"))
+		s.restartOnDisks(copies)
+		s.requireRefusal(10 * time.Second)
+		require.ErrorContains(t, s.hosts[0].node.CheckReady(t.Context()), "which this index lacks")
+	})
+}
+
+func TestLongerLogWithOtherCommandsHalts(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		original := s.copyDisks()
+		s.storage.setFaults(storageFaults{refusesUploads: true})
+		for number := range 50 {
+			s.putObject(bucketID, fmt.Sprint(number))
+		}
+		diverged := s.copyDisks()
+		s.restartOnDisks(original)
+		s.storage.setFaults(storageFaults{})
+		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "archived"))
+		s.restartOnDisks(diverged)
+		s.requireRefusal(5 * time.Second)
+		require.Contains(t, s.hosts[0].node.GetStatus().Problem, "differs from that of the log")
+	})
+}
+
+func TestRestartedMajorityWaitsForTheArchiveButOneNodeDoesNot(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "photo"))
+		s.storage.setFaults(storageFaults{isDown: true})
+		s.hosts[0].restartOnDisk(s.hosts[0].disk.Clone())
+		require.Len(t, s.client.selectNode(0).listValues(t, bucketID, ""), 1)
+		s.restartOnDisks(s.copyDisks())
+		s.requireRefusal(5 * time.Second)
+		s.storage.setFaults(storageFaults{})
+		require.Len(t, s.client.listValues(t, bucketID, ""), 1)
+	})
+}
+
+func TestEmptyIndexBesideObjectFilesNeedsAWaiver(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		s.storage.setFaults(storageFaults{orphanKeys: []uint32{1}})
+		s.requireRefusal(5 * time.Second)
+		var disks []*vfs.Memory
+		for _, h := range s.hosts {
+			config, disk := h.config, vfs.NewMemory(1)
+			config.FS, config.StartsEmpty = disk, true
+			require.NoError(t, indexnode.Bootstrap(t.Context(), config))
+			disks = append(disks, disk)
+		}
+		s.restartOnDisks(disks)
+		s.client.createBucket(t)
+	})
+}
+
+func TestNextNodeArchivesWhileTheFirstCannotUpload(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{hangsFirstNode: true})
+		s.requireArchivedWithin(3*archiveDelay, s.putObject(bucketID, "first"))
+		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "second"))
+	})
+}
+
+func TestArchiveAdvancesPastAnUnavailableCheckpoint(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{unavailableMAC: 1})
+		s.hosts[0].restartOnDisk(s.hosts[0].disk.Clone())
+		s.requireArchivedWithin(2*archiveDelay, s.putObject(bucketID, "photo"))
+	})
+}
+
+func TestGarbageAndLagFollowTheArchive(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{refusesUploads: true})
+		s.makeGarbage()
+		time.Sleep(30 * time.Second)
+		require.Zero(t, s.storage.countDeletedFiles(), "a restore would bring back the file's owner")
+		for _, h := range s.hosts {
+			require.Greater(t, h.node.GetStatus().ArchiveLagMs, int64(20_000))
+		}
+		s.storage.setFaults(storageFaults{})
+		time.Sleep(15 * time.Second)
+		require.NotZero(t, s.storage.countDeletedFiles())
+		for _, h := range s.hosts {
+			require.Less(t, h.node.GetStatus().ArchiveLagMs, int64(2000))
+		}
+	})
+}
+
+func TestWriteAtTheEndOfAnOutageIsNotBackdated(t *testing.T) {
+	runSimulation(t, 1, 3, indexnode.Limits{}, func(t *testing.T, s *simulation) {
+		bucketID, writer := s.client.createBucket(t), s.client.openSession(t)
+		// Each outage ends at another point of the write's wait for the clocks.
+		for delay := time.Duration(0); delay < 600*time.Millisecond; delay += 50 * time.Millisecond {
+			s.hosts[1].crashNode(vfs.KeepUnsynced)
+			s.hosts[2].crashNode(vfs.KeepUnsynced)
+			time.Sleep(10 * time.Second)
+			startTime, command := time.Now(), writer.newBatch(newPut(bucketID, "photo", 1))
+			results := make(chan *schema.Result, 1)
+			go func() {
+				result, _ := callWithRetries(t.Context(), &client{nodes: []*rpc.Client{s.client.nodes[0]}}, indexrpc.Submit, command)
+				results <- result
+			}()
+			time.Sleep(delay)
+			s.hosts[1].startNode()
+			s.hosts[2].startNode()
+			result := <-results
+			require.Equal(t, schema.Status_OK, result.GetStatus())
+			require.WithinRange(t, time.UnixMilli(result.GetTimeMs()), startTime.Add(-time.Second), time.Now())
+		}
+	})
+}
