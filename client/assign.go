@@ -25,7 +25,8 @@ type Assignment struct {
 	IDs []string
 	// Locations is shared between assignments, and must not be modified.
 	Locations []Location
-	// Token authorizes the upload; in a cluster without credentials it is empty unless the assign is restricted.
+	// Token authorizes the upload; in a cluster without credentials it is empty unless the assign is restricted,
+	// or has a collection or a ttl.
 	Token     string
 	ExpiresAt time.Time
 }
@@ -75,6 +76,14 @@ func (c *Client) AssignWithOptions(ctx context.Context, options AssignOptions) (
 	}
 	if len(assignment.IDs) > 0 && !options.SharedSignature {
 		assignment.ID = assignment.IDs[0]
+	}
+	if assignment.Token == "" && c.class != (assignClass{}) {
+		id, err := parseID(assignment.ID)
+		if err != nil {
+			return Assignment{}, exportError("assign", err)
+		}
+		keys := auth.UploadKeys{Volume: id.Volume, FirstKey: id.BaseKey, Count: uint32(max(options.Count, 1))}
+		assignment.Token = keys.FormatUnsignedToken(assignment.ExpiresAt)
 	}
 	assignment.Token = limits.Restrict(assignment.Token)
 	return assignment, nil

@@ -69,11 +69,12 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 		ReadClient: func() (client.Config, error) { return cli.NewClientConfig(&c.Connection) },
 	}
 	if c.PublicAddress != "" {
-		publicAddress, err := config.ParsePublicAddress(c.PublicAddress, address.Port, "https")
+		publicAddress, err := config.ParsePublicAddress(c.PublicAddress, address.Port, "")
 		if err != nil {
 			return serverConfig, fmt.Errorf("--public-address: %w", err)
 		}
-		serverConfig.PublicAddress = strings.TrimPrefix(publicAddress, "http://")
+		serverConfig.PublicAddress = strings.TrimPrefix(strings.TrimPrefix(publicAddress, "https://"), "http://")
+		serverConfig.TusAddress = publicAddress
 	}
 	serverConfig.Client, err = serverConfig.ReadClient()
 	serverConfig.Client.RetryTimeout, serverConfig.Client.SpoolLimit = c.RetryTimeout, cmp.Or(int64(c.SpoolLimit), -1)

@@ -23,6 +23,9 @@ type resumable struct {
 
 func (s *scenario) sendToTus(e *Event, method, target string, body []byte, header ...string) http.Header {
 	response := s.sendToNode(e, pickElement(s, s.gateways), method, target, body, append(header, "Tus-Resumable", "1.0.0")...)
+	if method == http.MethodHead && e.Status == http.StatusLocked { // It stands for 503.
+		e.Status = http.StatusServiceUnavailable
+	}
 	e.Offset, _ = strconv.Atoi(response.Header.Get("Upload-Offset"))
 	e.FileID = response.Header.Get("Smalti-File-Id")
 	return response.Header

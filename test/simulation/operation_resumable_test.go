@@ -126,7 +126,8 @@ func (s *simulation) sendTus(u *resumableUpload, method string, body io.Reader, 
 	if *showsAnswers {
 		fmt.Fprint(s.t.Output(), line)
 	}
-	switch isDueToFault := reply.status == http.StatusServiceUnavailable || reply.status == http.StatusInsufficientStorage; {
+	isUnavailable := reply.status == http.StatusServiceUnavailable || reply.status == http.StatusLocked
+	switch isDueToFault := isUnavailable || reply.status == http.StatusInsufficientStorage; {
 	case isDueToFault && s.round.severity == tolerated, !isDueToFault && reply.status >= http.StatusInternalServerError, reply.status == http.StatusBadRequest:
 		s.failf("Resumable: a request failed in a round that is %s: %s", s.round.severity, line)
 	case offsetErr != nil:

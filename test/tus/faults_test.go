@@ -39,6 +39,10 @@ func TestUploads(t *testing.T) {
 		{"resumption", checkResumption},
 		{"refusals", func(t *testing.T, first, _ gatewayClient) { checkRefusals(t, first) }},
 		{"collections", func(t *testing.T, first, second gatewayClient) { checkCollections(t, c, first, second) }},
+		{"deleted file", func(t *testing.T, first, second gatewayClient) { checkDeletedFile(t, c, first, second) }},
+		{"orphans", func(t *testing.T, first, _ gatewayClient) { checkOrphans(t, c, first) }},
+		{"ignored headers", checkIgnoredHeaders},
+		{"class of an assign", func(t *testing.T, first, _ gatewayClient) { checkClassOfAssign(t, c, first) }},
 		{"video", checkInterruptedVideo},
 	} {
 		t.Run(check.name, func(t *testing.T) { check.run(t, gatewayClient{t, c.Gateways[0]}, gatewayClient{t, c.Gateways[1]}) })

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -138,6 +139,16 @@ func TestCreationChecksTheToken(t *testing.T) {
 		g.expectStatus(http.StatusNoContent, http.MethodDelete, target, nil)
 	}
 	require.Contains(t, string(g.expectCreation(http.StatusForbidden, "", 5, permitted...).body), "already created 2 uploads")
+
+	t.Run("limited token of the gateway", func(t *testing.T) {
+		token := c.RunCommand("admin", "token", "create", "stories-app", "--scope", "api", "--collection", "stories")
+		tokenPath := filepath.Join(t.TempDir(), "token")
+		require.NoError(t, os.WriteFile(tokenPath, token, 0o600))
+		limited := gatewayClient{t, c.NewGateway(1)}
+		limited.node.Environment, limited.node.Command = nil, append(limited.node.Command, "--token-file", tokenPath)
+		cluster.Restart(limited.node)
+		require.Contains(t, string(limited.expectCreation(http.StatusForbidden, "?collection=stories", 1, assignToken...).body), "--token-file")
+	})
 }
 
 func TestClusterWithoutAnIndexNamesTheCause(t *testing.T) {
@@ -146,4 +157,16 @@ func TestClusterWithoutAnIndexNamesTheCause(t *testing.T) {
 	g := gatewayClient{t, c.Gateways[0]}
 	require.Contains(t, string(g.expectCreation(http.StatusNotImplemented, "", 1).body), "the cluster has no name index")
 	g.expectStatus(http.StatusNotImplemented, http.MethodHead, "/files/"+strings.Repeat("0", 48), nil)
+}
+
+func TestHeadInAnOutageMakesClientsWait(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := gatewayClient{t, c.Gateways[0]}
+	target := g.createUpload("", 2)
+	g.node.Command = append(g.node.Command, "--retry-timeout", "1s")
+	cluster.Restart(g.node)
+	cluster.Kill(c.IndexNodes...)
+	require.Equal(t, "1", g.expectStatus(http.StatusLocked, http.MethodHead, target, nil).Get("Retry-After"))
+	g.expectPatch(http.StatusServiceUnavailable, target, 0, []byte("a"))
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Address string
 	// PublicAddress is returned as publicUrl. Optional; the default is the request's Host.
 	PublicAddress string
+	// TusAddress is PublicAddress with the scheme, if the operator gave one. The URLs of tus uploads start with it.
+	TusAddress string
 	// LendToken makes the gateway use its own token for local callers that send none. It is off by default,
 	// because a TCP proxy is indistinguishable from a local program. See journal/bugs/gateway-lends-token.md.
 	LendToken bool

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
@@ -17,7 +18,8 @@ import (
 func (s *Server) newTusHandler(environment node.Environment) (*tus.Handler, error) {
 	return tus.NewHandler(tus.Config{
 		Client: s.client, Index: s.index, Buffers: s.uploader.buffers, IndexTimeout: s.config.Client.RetryTimeout,
-		AuthorizeCreation: s.authorizeCreation, Metrics: environment.Metrics, Audit: environment.Audit,
+		AuthorizeCreation: s.authorizeCreation, LookUpVolume: s.lookUpVolume, PublicAddress: s.config.TusAddress,
+		Metrics: environment.Metrics, Audit: environment.Audit,
 	})
 }
 
@@ -25,16 +27,13 @@ func (s *Server) newTusHandler(environment node.Environment) (*tus.Handler, erro
 func (s *Server) authorizeCreation(r *http.Request, requested httpapi.ClassParameters) (permission tus.Permission, err error) {
 	token := auth.GetToken(r)
 	permission = tus.Permission{Class: requested, Limits: auth.GetLimits(token)}
-	if !s.isSecured {
-		return permission, nil
-	}
 	if keys, isUploadToken := auth.GetUploadKeys(token); isUploadToken {
 		permission.TokenUse = &schema.TokenUse{TokenId: uint64(keys.Volume)<<32 | uint64(keys.FirstKey), MaxCount: keys.Count}
 		permission.Class, err = s.findTokenClass(r, token, keys, requested)
-	} else {
+	} else if s.isSecured {
 		err = s.authorizeAssign(r, requested.Collection)
 	}
-	if err != nil {
+	if err != nil || !s.isSecured {
 		return permission, err
 	}
 	if err := auth.CheckStatedScope(*s.ownToken.Load(), auth.ScopeAPI); err != nil {
@@ -46,10 +45,12 @@ func (s *Server) authorizeCreation(r *http.Request, requested httpapi.ClassParam
 // findTokenClass verifies an upload token, and returns the class of its assign.
 func (s *Server) findTokenClass(r *http.Request, token string, keys auth.UploadKeys, requested httpapi.ClassParameters) (class httpapi.ClassParameters, err error) {
 	presented := &protocol.VerifyTokenRequest{Token: token, Upload: &protocol.UploadTarget{Volume: keys.Volume, BaseKey: keys.FirstKey}}
-	if _, err := callMetadata(r.Context(), s.authorizer, protocol.VerifyToken, presented); err != nil {
-		return class, err
+	if s.isSecured {
+		if _, err := callMetadata(r.Context(), s.authorizer, protocol.VerifyToken, presented); err != nil {
+			return class, err
+		}
 	}
-	volume, err := callMetadata(r.Context(), s.authorizer, protocol.Lookup, &protocol.LookupRequest{Volume: keys.Volume, IsForRouting: true})
+	volume, err := s.lookUpVolume(r.Context(), keys.Volume)
 	if err != nil {
 		return class, fmt.Errorf("look up the volume of the upload token: %w", err)
 	} else if volume.Dropped {
@@ -60,4 +61,8 @@ func (s *Server) findTokenClass(r *http.Request, token string, keys auth.UploadK
 		return class, rpc.Errorf(rpc.PermissionDenied, "the upload token belongs to the reserved collection %q", class.Collection)
 	}
 	return class, requested.CheckAssigned(volume.Class)
+}
+
+func (s *Server) lookUpVolume(ctx context.Context, volume uint32) (*protocol.LookupResponse, error) {
+	return callMetadata(ctx, s.authorizer, protocol.Lookup, &protocol.LookupRequest{Volume: volume, IsForRouting: true})
 }

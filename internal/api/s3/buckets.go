@@ -10,7 +10,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
-const defaultRegion = "us-east-1"
+const (
+	defaultRegion = "us-east-1"
+	// transitionSizeHeader has no effect without transitions. Terraform waits until it is returned.
+	transitionSizeHeader  = "X-Amz-Transition-Default-Minimum-Object-Size"
+	defaultTransitionSize = "all_storage_classes_128K"
+)
 
 func (r *request) listBuckets() error {
 	limit, err := parseCount("max-buckets", r.query.Get("max-buckets"), math.MaxInt32)
@@ -95,6 +100,7 @@ func (r *request) getBucketCORS() error {
 }
 
 func (r *request) getBucketLifecycle() error {
+	r.setHeader(transitionSizeHeader, defaultTransitionSize)
 	return serveConfigSection(r, (*schema.BucketConfig).GetLifecycleRules, s3xml.EncodeLifecycle, s3error.NoSuchLifecycleConfiguration)
 }
 
@@ -116,6 +122,7 @@ func (r *request) setBucketCORS() error {
 }
 
 func (r *request) setBucketLifecycle() error {
+	r.setHeader(transitionSizeHeader, defaultTransitionSize)
 	rules, err := readSetting(r, s3xml.DecodeLifecycle)
 	return r.configureBucket(r.getSettingStatus(), err, &schema.ConfigureBucket{ReplacesLifecycleRules: true, Config: &schema.BucketConfig{LifecycleRules: rules}})
 }

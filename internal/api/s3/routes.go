@@ -77,7 +77,7 @@ var routes = map[routeKey]route{
 	{http.MethodGet, onObject, "tagging"}:     {(*request).getObjectTags, classOther, 0},
 	{http.MethodPut, onObject, "tagging"}:     {(*request).setObjectTags, classOther, checksDigests},
 	{http.MethodDelete, onObject, "tagging"}:  {(*request).setObjectTags, classOther, 0},
-	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther, 0},
+	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther, checksETags},
 	{http.MethodPut, onObject, "uploadId"}:    {(*request).putPart, classUpload, checksDigests},
 	{http.MethodGet, onObject, "uploadId"}:    {(*request).listParts, classList, 0},
 	{http.MethodPost, onObject, "uploadId"}:   {(*request).completeUpload, classOther, checksETags | checksObjectSize | checksDigests},
@@ -145,6 +145,7 @@ var unsupportedHeaders = []struct{ prefix, feature, neutralValue string }{
 	{"X-Amz-Mfa", "versioning", ""},
 	{"X-Amz-Grant-", "a grant", ""},
 	{"X-Amz-Storage-Class", "a storage class other than " + s3xml.StorageClass, s3xml.StorageClass},
+	{transitionSizeHeader, "a minimum size for transitions", defaultTransitionSize},
 	{"X-Amz-Website-Redirect-Location", "website hosting", ""},
 	{"X-Amz-Write-Offset-Bytes", "appending", ""},
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -18,9 +19,11 @@ import (
 )
 
 const (
-	// metadataHeader and fileNameKey are the keys in the Metadata of an upload.
+	// metadataHeader, fileNameKey and permanenceKey are the keys in the Metadata of an upload. The last one is
+	// present if a TtlSeconds of 0 means no expiry, and not the ttl of the collection.
 	metadataHeader  = "Upload-Metadata"
 	fileNameKey     = "filename"
+	permanenceKey   = "permanent"
 	maxMetadataSize = 8 << 10
 )
 
@@ -67,6 +70,9 @@ func (s *store) createUpload(ctx context.Context, r *http.Request, size int64) (
 			{Key: fileNameKey, Value: []byte(attributes.Name)}, {Key: metadataHeader, Value: []byte(metadataText)},
 		}},
 	}
+	if permission.TokenUse != nil && target.TtlSeconds == 0 && target.Collection != "" {
+		target.Metadata.Headers = append(target.Metadata.Headers, &schema.Pair{Key: permanenceKey, Value: []byte("true")})
+	}
 	// An assign checks the collection, the ttl and the quota. Its id would expire before the upload ends.
 	if _, err := s.selectClass(target).Assign(ctx); err != nil {
 		return nil, err
@@ -74,7 +80,9 @@ func (s *store) createUpload(ctx context.Context, r *http.Request, size int64) (
 	creation := &schema.CreateUpload{Nonce: make([]byte, schema.UploadNonceSize), Resumable: target, TokenUse: permission.TokenUse}
 	rand.Read(creation.Nonce)
 	result, err := s.applyOperation(ctx, &schema.Operation{Kind: &schema.Operation_CreateUpload{CreateUpload: creation}})
-	if err != nil {
+	if refusal := errors.Unwrap(err); rpc.CodeOf(refusal) == rpc.PermissionDenied {
+		return nil, rpc.Errorf(rpc.PermissionDenied, "tus needs an api token without limits in the gateway's --token-file: %v", refusal)
+	} else if err != nil {
 		return nil, err
 	} else if result.Status == schema.Status_LIMIT_EXCEEDED {
 		return nil, rpc.Errorf(rpc.PermissionDenied, "the upload token has already created %d uploads, which is the count of its assign", permission.TokenUse.GetMaxCount())

@@ -9,8 +9,10 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // maxCopyMemory is the most content that the Go client keeps in memory for one upload.
@@ -49,7 +51,48 @@ func (s *store) finishUpload(id []byte) (*schema.Upload, error) {
 	if row, err = s.readUpload(s.ctx, id); errors.Is(err, errNoSuchUpload) || row.GetPhase() == schema.Upload_FINISHED {
 		return row, err
 	}
+	if rpc.CodeOf(copyErr) == rpc.InvalidArgument { // No repetition succeeds until the operator changes the collection.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the collection has changed since the creation of the upload: %w", copyErr)
+	}
 	return nil, convertClusterError(copyErr)
+}
+
+// confirmFinishedUpload precedes each later reply with the file id. It fails if the file is gone, and renews row.
+func (s *store) confirmFinishedUpload(ctx context.Context, row *schema.Upload) error {
+	id, err := schema.DecodeFileID(row.FinishedFileId)
+	if err == nil {
+		_, err = s.Client.StatAsOwner(ctx, id.String())
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return rpc.Errorf(rpc.NotFound, "the file of the upload was deleted or has expired")
+	} else if err != nil {
+		return convertClusterError(err)
+	}
+	repetition := &schema.FinishUpload{UploadId: row.Id, FileId: row.FinishedFileId}
+	result, err := s.applyOperation(ctx, &schema.Operation{Kind: &schema.Operation_FinishUpload{FinishUpload: repetition}})
+	if err != nil {
+		return err
+	} else if result.Status != schema.Status_ALREADY_FINISHED {
+		return convertStatus(result)
+	}
+	row.ExpireTimeMs = result.ExpireTimeMs
+	return nil
+}
+
+// checkPermanence refuses a copy that has got the ttl of its collection, if the upload's assign had none.
+func (s *store) checkPermanence(target *schema.ResumableTarget, file content.File) error {
+	if getMetadataValue(target, permanenceKey) == "" {
+		return nil
+	}
+	id, err := schema.DecodeFileID(file.ID)
+	if err != nil {
+		return err
+	}
+	volume, err := s.LookUpVolume(s.ctx, id.Volume)
+	if ttlSeconds := volume.GetClass().GetTtlSeconds(); err == nil && (ttlSeconds != 0 || volume.Dropped) {
+		return rpc.Errorf(rpc.InvalidArgument, "collection %q has the ttl %s, but the assign had none", target.Collection, collection.FormatTTL(ttlSeconds))
+	}
+	return err
 }
 
 // copyUpload saves the parts as one claimed file, and records that in the index and in row.
@@ -58,6 +101,10 @@ func (s *store) copyUpload(row *schema.Upload) error {
 	files := content.NewStore(s.selectClass(row.Resumable), s.Index)
 	file, err := s.saveCopy(files, row)
 	if err != nil {
+		return err
+	}
+	if err := s.checkPermanence(row.Resumable, file); err != nil {
+		files.ReleaseFile(file)
 		return err
 	}
 	finish := &schema.FinishUpload{UploadId: row.Id, FileId: file.ID}

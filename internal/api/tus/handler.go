@@ -20,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -45,7 +46,10 @@ type Config struct {
 	IndexTimeout time.Duration
 	// AuthorizeCreation returns what the request's token permits. requested is the class that the request names.
 	AuthorizeCreation func(r *http.Request, requested httpapi.ClassParameters) (Permission, error)
-	Metrics           prometheus.Registerer
+	LookUpVolume      func(ctx context.Context, volume uint32) (*protocol.LookupResponse, error)
+	// PublicAddress is the address or URL for browsers, or empty.
+	PublicAddress string
+	Metrics       prometheus.Registerer
 	// Audit may be nil.
 	Audit *audit.Log
 }
@@ -63,7 +67,7 @@ func NewHandler(config Config) (*Handler, error) {
 	store, composer := newStore(config), tusd.NewStoreComposer()
 	composer.UseCore(store)
 	composer.UseTerminater(store)
-	protocol, err := tusd.NewHandler(tusd.Config{
+	handler, err := tusd.NewHandler(tusd.Config{
 		StoreComposer: composer, BasePath: basePath, MaxSize: maxUploadSize, DisableDownload: true, RespectForwardedHeaders: true,
 		Cors:                             &tusd.CorsConfig{Disable: true}, // The node applies --cors-origins.
 		GracefulRequestCompletionTimeout: time.Nanosecond,                 // Saving has the context of the store.
@@ -78,7 +82,7 @@ func NewHandler(config Config) (*Handler, error) {
 		Name: "smalti_tus_finished_uploads_total", Help: "Resumable uploads whose file this gateway has saved.",
 	})
 	return &Handler{
-		store: store, protocol: http.StripPrefix(basePath, protocol), otherMetrics: metrics.AddOperation("other"),
+		store: store, protocol: http.StripPrefix(basePath, handler), otherMetrics: metrics.AddOperation("other"),
 		metrics: map[string]*blobapi.OperationMetrics{
 			http.MethodPost: new(metrics.AddOperation("create")), http.MethodPatch: &metrics.Uploads,
 			http.MethodHead: &metrics.Reads, http.MethodDelete: &metrics.Deletes,
@@ -99,14 +103,21 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	if metrics == nil {
 		metrics = &h.otherMetrics
 	}
-	defer func() { metrics.Observe(startTime, e.savedSize, err) }()
+	defer func() {
+		metrics.Observe(startTime, e.savedSize, err)
+		// After any other failure of a HEAD, tus-js-client abandons the upload and creates another.
+		if err != nil && getMethod(r) == http.MethodHead && rpc.CodeOf(err).HTTPStatus() == http.StatusServiceUnavailable {
+			e.header.Set("Retry-After", "1")
+			err = rpc.Errorf(rpc.Code(http.StatusLocked), "%v", err)
+		}
+	}()
 	e.header.Set("Tus-Resumable", "1.0.0")
 	e.header.Set("Tus-Version", "1.0.0")
 	if err := h.store.Buffers.Reserve(requestMemory, bufferpool.ShareRequest); err != nil {
 		return err
 	}
 	defer h.store.Buffers.Unreserve(requestMemory)
-	if err := checkHeaderSupport(r.Header); err != nil {
+	if err := checkHeaderSupport(r); err != nil {
 		return err
 	}
 	// tusd's goroutines end with the context, which the HTTP server does not cancel after a response.
@@ -115,6 +126,9 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	forwarded := r.WithContext(ctx)
 	e.body, forwarded.Body = blobapi.NewPacedBody(w, r), e
 	h.protocol.ServeHTTP(e, forwarded)
+	if location := e.header.Get("Location"); e.status == http.StatusCreated {
+		e.header.Set("Location", adjustLocation(location, r, h.store.PublicAddress))
+	}
 	return e.writeResponse(w)
 }
 
@@ -126,8 +140,19 @@ func getMethod(r *http.Request) string {
 	return r.Method
 }
 
+// uncheckedHeaders are the checksums and conditions that no tus request evaluates.
+var uncheckedHeaders = []string{
+	"Upload-Checksum", "Content-Md5", "Content-Digest", "Repr-Digest", "Digest", "If-Match", "If-None-Match", "If-Unmodified-Since",
+}
+
 // checkHeaderSupport refuses the headers that tusd would ignore, and so save the wrong content.
-func checkHeaderSupport(header http.Header) error {
+func checkHeaderSupport(r *http.Request) error {
+	header := r.Header
+	for _, name := range uncheckedHeaders {
+		if _, isTrailer := r.Trailer[name]; isTrailer || header[name] != nil {
+			return rpc.Errorf(rpc.InvalidArgument, "%s is not supported in a tus request: turn it off in the client", name)
+		}
+	}
 	if header.Get("Upload-Concat") != "" {
 		return rpc.Errorf(rpc.InvalidArgument, "Upload-Concat is not supported: turn off parallel uploads in the client")
 	}

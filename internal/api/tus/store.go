@@ -111,6 +111,9 @@ func (s *store) GetUpload(ctx context.Context, text string) (_ tusd.Upload, err 
 	if e.upload, err = s.readUpload(ctx, id); err == nil && getMethod(e.request) == http.MethodHead {
 		e.upload, err = s.waitForStableOffset(ctx, e.upload)
 	}
+	if err == nil && e.upload.Phase == schema.Upload_FINISHED && getMethod(e.request) != http.MethodDelete {
+		err = s.confirmFinishedUpload(ctx, e.upload)
+	}
 	return &upload{store: s, exchange: e, row: e.upload}, e.recordError(err)
 }
 

@@ -63,6 +63,9 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	if err := filter.omitted.verifyIDs(ctx, &c.Connection, listing.Imports); err != nil {
 		return err
 	}
+	if err := c.omitFinishedUploads(ctx, s, filter.omitted, listing.Settings); err != nil {
+		return err
+	}
 	gaps := listGaps{}
 	switch {
 	case c.Uncommitted, c.WithoutHolder:

@@ -97,10 +97,7 @@ func (c *ListCommand) checkListOrder() error {
 		return fmt.Errorf("--candidates %s is not a regular file, so it may be newer than the export: %s", c.Candidates, orphanProcedure)
 	}
 	for _, path := range c.Except {
-		export, err := os.Stdin.Stat()
-		if path != "-" {
-			export, err = os.Stat(path)
-		}
+		export, err := statList(path)
 		if err != nil {
 			return fmt.Errorf("--except: %w", err)
 		}

@@ -61,6 +61,9 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 		s.addClaims(leaseID, kind.PutObject.Content.FileId)
 	case *schema.Operation_CreateUpload:
 		s.addBucket(kind.CreateUpload.Multipart.GetBucketId())
+		if target := kind.CreateUpload.Multipart; target.HasCondition() {
+			s.addKeys(makeObjectKey(target.BucketId, target.Name))
+		}
 		if use := kind.CreateUpload.TokenUse; use != nil {
 			s.addUploads(makeTokenCounterID(use.TokenId))
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -51,7 +52,7 @@ func (t *transaction) completeUpload(operation *schema.CompleteUpload, result *s
 	}
 	target := upload.Multipart
 	row, status := t.findObject(target.BucketId, target.Name, operation.Condition)
-	if status != schema.Status_OK {
+	if status = cmp.Or(status, t.evaluateTargetCondition(target)); status != schema.Status_OK {
 		return status
 	}
 
@@ -70,6 +71,15 @@ func (t *transaction) completeUpload(operation *schema.CompleteUpload, result *s
 	t.writeUpload(upload)
 	result.Object, result.Version = object, object.Version
 	return schema.Status_OK
+}
+
+// evaluateTargetCondition evaluates the condition of a multipart upload's creation. target may be nil.
+func (t *transaction) evaluateTargetCondition(target *schema.MultipartTarget) schema.Status {
+	if !target.HasCondition() || t.state.ClusterVersion < uint32(version.Cluster5) {
+		return schema.Status_OK
+	}
+	_, status := t.findObject(target.BucketId, target.Name, &schema.Condition{IfMatch: target.IfMatch, IfNoneMatch: target.IfNoneMatch})
+	return status
 }
 
 func (t *transaction) readListedParts(

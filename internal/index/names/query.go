@@ -39,6 +39,8 @@ func (s *snapshot) runQuery(query *schema.Query, result *schema.QueryResult) sch
 		return s.listParts(kind.ListParts, result)
 	case *schema.Query_LocateParts:
 		return s.locateParts(kind.LocateParts, result)
+	case *schema.Query_ListFinishedUploads:
+		s.listFinishedUploads(kind.ListFinishedUploads, result)
 	case *schema.Query_GetBucket:
 		return s.getBucket(kind.GetBucket, result)
 	case *schema.Query_ListBuckets:

@@ -1,8 +1,10 @@
 package names
 
 import (
+	"bytes"
 	"math/big"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -57,6 +59,10 @@ func (t *transaction) appendPart(lease *leaseRow, operation *schema.AppendPart, 
 
 func (t *transaction) finishUpload(lease *leaseRow, operation *schema.FinishUpload, result *schema.OperationResult) schema.Status {
 	upload, status := t.findOpenResumableUpload(operation.UploadId, result)
+	if status == schema.Status_ALREADY_FINISHED && t.state.ClusterVersion >= uint32(version.Cluster5) {
+		// A client is about to learn the file id, and the row keeps that file out of the list of orphans.
+		t.renewResumableUpload(t.readUpload(operation.UploadId), result)
+	}
 	if status != schema.Status_OK {
 		return status
 	}
@@ -70,4 +76,21 @@ func (t *transaction) finishUpload(lease *leaseRow, operation *schema.FinishUplo
 	t.setUploadPhase(upload, schema.Upload_FINISHED)
 	t.renewResumableUpload(upload, result)
 	return schema.Status_OK
+}
+
+// listFinishedUploads follows the timers. That of a finished upload only moves to later times, so no page misses it.
+func (s *snapshot) listFinishedUploads(query *schema.ListFinishedUploads, result *schema.QueryResult) {
+	result.State = s.state
+	remainingCount := query.Limit
+	for row := range s.scanPrefix([]byte{timerTable}, query.Marker) {
+		if remainingCount == 0 {
+			result.IsTruncated, result.NextMarker = true, bytes.Clone(row.key)
+			return
+		}
+		remainingCount--
+		_, id := splitNumberedKey(row.key)
+		if upload := s.readRequiredUpload(id); upload.GetPhase() == schema.Upload_FINISHED {
+			result.Uploads = append(result.Uploads, &schema.Upload{FinishedFileId: upload.FinishedFileId})
+		}
+	}
 }

@@ -99,6 +99,9 @@ func (t *transaction) createUpload(operation *schema.CreateUpload, result *schem
 	if target != nil && t.getBucket(target.BucketId) == nil {
 		return schema.Status_NO_SUCH_BUCKET
 	}
+	if status := t.evaluateTargetCondition(target); status != schema.Status_OK {
+		return status
+	}
 	if operation.TokenUse != nil && !t.countTokenUse(operation.TokenUse) {
 		return schema.Status_LIMIT_EXCEEDED
 	}

@@ -170,6 +170,8 @@ func (q *Query) Check() error {
 		return cmp.Or(checkUploadID(kind.ListParts.GetUpload().GetId()), checkLimit(kind.ListParts.GetLimit()))
 	case *Query_LocateParts:
 		return cmp.Or(checkUploadID(kind.LocateParts.GetUpload().GetId()), checkLimit(kind.LocateParts.GetLimit()))
+	case *Query_ListFinishedUploads:
+		return checkRange("limit", kind.ListFinishedUploads.GetLimit(), 1, MaxItemCount)
 	case *Query_ListBuckets:
 		return checkLimit(kind.ListBuckets.GetLimit())
 	case *Query_ListAccessKeys:

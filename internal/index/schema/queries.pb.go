@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_ListAccessKeys
 	//	*Query_GetState
 	//	*Query_GetObjects
+	//	*Query_ListFinishedUploads
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +190,15 @@ func (x *Query) GetGetObjects() *GetObjects {
 	return nil
 }
 
+func (x *Query) GetListFinishedUploads() *ListFinishedUploads {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListFinishedUploads); ok {
+			return x.ListFinishedUploads
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -237,6 +247,10 @@ type Query_GetObjects struct {
 	GetObjects *GetObjects `protobuf:"bytes,12,opt,name=get_objects,json=getObjects,proto3,oneof"`
 }
 
+type Query_ListFinishedUploads struct {
+	ListFinishedUploads *ListFinishedUploads `protobuf:"bytes,20,opt,name=list_finished_uploads,json=listFinishedUploads,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Kind() {}
 
 func (*Query_ListObjects) isQuery_Kind() {}
@@ -258,6 +272,8 @@ func (*Query_ListAccessKeys) isQuery_Kind() {}
 func (*Query_GetState) isQuery_Kind() {}
 
 func (*Query_GetObjects) isQuery_Kind() {}
+
+func (*Query_ListFinishedUploads) isQuery_Kind() {}
 
 // GetObject returns bucket and object.
 type GetObject struct {
@@ -667,6 +683,60 @@ func (x *LocateParts) GetLimit() uint32 {
 	return 0
 }
 
+// ListFinishedUploads returns state, and as uploads the finished_file_id of the resumable uploads. An upload may repeat
+// on a later page. limit counts all uploads that have an expiry, so a truncated page may be empty.
+type ListFinishedUploads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marker        []byte                 `protobuf:"bytes,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFinishedUploads) Reset() {
+	*x = ListFinishedUploads{}
+	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFinishedUploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFinishedUploads) ProtoMessage() {}
+
+func (x *ListFinishedUploads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFinishedUploads.ProtoReflect.Descriptor instead.
+func (*ListFinishedUploads) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListFinishedUploads) GetMarker() []byte {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *ListFinishedUploads) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // GetBucket returns bucket and bucket_config.
 type GetBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -677,7 +747,7 @@ type GetBucket struct {
 
 func (x *GetBucket) Reset() {
 	*x = GetBucket{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +759,7 @@ func (x *GetBucket) String() string {
 func (*GetBucket) ProtoMessage() {}
 
 func (x *GetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[8]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +772,7 @@ func (x *GetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucket.ProtoReflect.Descriptor instead.
 func (*GetBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBucket) GetName() string {
@@ -724,7 +794,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +806,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[9]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +819,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListBuckets) GetPrefix() []byte {
@@ -783,7 +853,7 @@ type GetAccessKey struct {
 
 func (x *GetAccessKey) Reset() {
 	*x = GetAccessKey{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +865,7 @@ func (x *GetAccessKey) String() string {
 func (*GetAccessKey) ProtoMessage() {}
 
 func (x *GetAccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[10]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +878,7 @@ func (x *GetAccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessKey.ProtoReflect.Descriptor instead.
 func (*GetAccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccessKey) GetId() string {
@@ -829,7 +899,7 @@ type ListAccessKeys struct {
 
 func (x *ListAccessKeys) Reset() {
 	*x = ListAccessKeys{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +911,7 @@ func (x *ListAccessKeys) String() string {
 func (*ListAccessKeys) ProtoMessage() {}
 
 func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[11]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +924,7 @@ func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessKeys.ProtoReflect.Descriptor instead.
 func (*ListAccessKeys) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAccessKeys) GetMarker() []byte {
@@ -882,7 +952,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +964,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[12]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +977,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetState) GetHasGarbageWatermark() bool {
@@ -927,7 +997,7 @@ type NamedObject struct {
 
 func (x *NamedObject) Reset() {
 	*x = NamedObject{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1009,7 @@ func (x *NamedObject) String() string {
 func (*NamedObject) ProtoMessage() {}
 
 func (x *NamedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[13]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1022,7 @@ func (x *NamedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedObject.ProtoReflect.Descriptor instead.
 func (*NamedObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NamedObject) GetName() string {
@@ -999,7 +1069,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1081,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_queries_proto_msgTypes[14]
+	mi := &file_internal_index_schema_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1094,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QueryResult) GetStatus() Status {
@@ -1157,7 +1227,7 @@ var File_internal_index_schema_queries_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\n" +
-	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\"\xf9\x05\n" +
+	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\"\xd2\x06\n" +
 	"\x05Query\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.smalti.index.CredentialR\n" +
@@ -1177,7 +1247,8 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	" \x01(\v2\x1c.smalti.index.ListAccessKeysH\x00R\x0elistAccessKeys\x125\n" +
 	"\tget_state\x18\v \x01(\v2\x16.smalti.index.GetStateH\x00R\bgetState\x12;\n" +
 	"\vget_objects\x18\f \x01(\v2\x18.smalti.index.GetObjectsH\x00R\n" +
-	"getObjectsB\x06\n" +
+	"getObjects\x12W\n" +
+	"\x15list_finished_uploads\x18\x14 \x01(\v2!.smalti.index.ListFinishedUploadsH\x00R\x13listFinishedUploadsB\x06\n" +
 	"\x04kind\"<\n" +
 	"\tGetObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
@@ -1204,7 +1275,10 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\vLocateParts\x12/\n" +
 	"\x06upload\x18\x01 \x01(\v2\x17.smalti.index.UploadRefR\x06upload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x1f\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"C\n" +
+	"\x13ListFinishedUploads\x12\x16\n" +
+	"\x06marker\x18\x01 \x01(\fR\x06marker\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x1f\n" +
 	"\tGetBucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
 	"\vListBuckets\x12\x16\n" +
@@ -1257,68 +1331,70 @@ func file_internal_index_schema_queries_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_queries_proto_rawDescData
 }
 
-var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_index_schema_queries_proto_goTypes = []any{
-	(*Query)(nil),          // 0: smalti.index.Query
-	(*GetObject)(nil),      // 1: smalti.index.GetObject
-	(*GetObjects)(nil),     // 2: smalti.index.GetObjects
-	(*NameRange)(nil),      // 3: smalti.index.NameRange
-	(*ListObjects)(nil),    // 4: smalti.index.ListObjects
-	(*ListUploads)(nil),    // 5: smalti.index.ListUploads
-	(*ListParts)(nil),      // 6: smalti.index.ListParts
-	(*LocateParts)(nil),    // 7: smalti.index.LocateParts
-	(*GetBucket)(nil),      // 8: smalti.index.GetBucket
-	(*ListBuckets)(nil),    // 9: smalti.index.ListBuckets
-	(*GetAccessKey)(nil),   // 10: smalti.index.GetAccessKey
-	(*ListAccessKeys)(nil), // 11: smalti.index.ListAccessKeys
-	(*GetState)(nil),       // 12: smalti.index.GetState
-	(*NamedObject)(nil),    // 13: smalti.index.NamedObject
-	(*QueryResult)(nil),    // 14: smalti.index.QueryResult
-	(*Credential)(nil),     // 15: smalti.index.Credential
-	(*UploadRef)(nil),      // 16: smalti.index.UploadRef
-	(*Object)(nil),         // 17: smalti.index.Object
-	(Status)(0),            // 18: smalti.index.Status
-	(*Bucket)(nil),         // 19: smalti.index.Bucket
-	(*Upload)(nil),         // 20: smalti.index.Upload
-	(*Part)(nil),           // 21: smalti.index.Part
-	(*BucketConfig)(nil),   // 22: smalti.index.BucketConfig
-	(*AccessKey)(nil),      // 23: smalti.index.AccessKey
-	(*State)(nil),          // 24: smalti.index.State
+	(*Query)(nil),               // 0: smalti.index.Query
+	(*GetObject)(nil),           // 1: smalti.index.GetObject
+	(*GetObjects)(nil),          // 2: smalti.index.GetObjects
+	(*NameRange)(nil),           // 3: smalti.index.NameRange
+	(*ListObjects)(nil),         // 4: smalti.index.ListObjects
+	(*ListUploads)(nil),         // 5: smalti.index.ListUploads
+	(*ListParts)(nil),           // 6: smalti.index.ListParts
+	(*LocateParts)(nil),         // 7: smalti.index.LocateParts
+	(*ListFinishedUploads)(nil), // 8: smalti.index.ListFinishedUploads
+	(*GetBucket)(nil),           // 9: smalti.index.GetBucket
+	(*ListBuckets)(nil),         // 10: smalti.index.ListBuckets
+	(*GetAccessKey)(nil),        // 11: smalti.index.GetAccessKey
+	(*ListAccessKeys)(nil),      // 12: smalti.index.ListAccessKeys
+	(*GetState)(nil),            // 13: smalti.index.GetState
+	(*NamedObject)(nil),         // 14: smalti.index.NamedObject
+	(*QueryResult)(nil),         // 15: smalti.index.QueryResult
+	(*Credential)(nil),          // 16: smalti.index.Credential
+	(*UploadRef)(nil),           // 17: smalti.index.UploadRef
+	(*Object)(nil),              // 18: smalti.index.Object
+	(Status)(0),                 // 19: smalti.index.Status
+	(*Bucket)(nil),              // 20: smalti.index.Bucket
+	(*Upload)(nil),              // 21: smalti.index.Upload
+	(*Part)(nil),                // 22: smalti.index.Part
+	(*BucketConfig)(nil),        // 23: smalti.index.BucketConfig
+	(*AccessKey)(nil),           // 24: smalti.index.AccessKey
+	(*State)(nil),               // 25: smalti.index.State
 }
 var file_internal_index_schema_queries_proto_depIdxs = []int32{
-	15, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
+	16, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
 	1,  // 1: smalti.index.Query.get_object:type_name -> smalti.index.GetObject
 	4,  // 2: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
 	5,  // 3: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
 	6,  // 4: smalti.index.Query.list_parts:type_name -> smalti.index.ListParts
 	7,  // 5: smalti.index.Query.locate_parts:type_name -> smalti.index.LocateParts
-	8,  // 6: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
-	9,  // 7: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
-	10, // 8: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
-	11, // 9: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
-	12, // 10: smalti.index.Query.get_state:type_name -> smalti.index.GetState
+	9,  // 6: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
+	10, // 7: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
+	11, // 8: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
+	12, // 9: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
+	13, // 10: smalti.index.Query.get_state:type_name -> smalti.index.GetState
 	2,  // 11: smalti.index.Query.get_objects:type_name -> smalti.index.GetObjects
-	3,  // 12: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
-	3,  // 13: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
-	16, // 14: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
-	16, // 15: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
-	17, // 16: smalti.index.NamedObject.object:type_name -> smalti.index.Object
-	18, // 17: smalti.index.QueryResult.status:type_name -> smalti.index.Status
-	19, // 18: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
-	17, // 19: smalti.index.QueryResult.object:type_name -> smalti.index.Object
-	13, // 20: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
-	20, // 21: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
-	20, // 22: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
-	21, // 23: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
-	22, // 24: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
-	19, // 25: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
-	23, // 26: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
-	24, // 27: smalti.index.QueryResult.state:type_name -> smalti.index.State
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 12: smalti.index.Query.list_finished_uploads:type_name -> smalti.index.ListFinishedUploads
+	3,  // 13: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
+	3,  // 14: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
+	17, // 15: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
+	17, // 16: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
+	18, // 17: smalti.index.NamedObject.object:type_name -> smalti.index.Object
+	19, // 18: smalti.index.QueryResult.status:type_name -> smalti.index.Status
+	20, // 19: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
+	18, // 20: smalti.index.QueryResult.object:type_name -> smalti.index.Object
+	14, // 21: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
+	21, // 22: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
+	21, // 23: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
+	22, // 24: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
+	23, // 25: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
+	20, // 26: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
+	24, // 27: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
+	25, // 28: smalti.index.QueryResult.state:type_name -> smalti.index.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_queries_proto_init() }
@@ -1340,6 +1416,7 @@ func file_internal_index_schema_queries_proto_init() {
 		(*Query_ListAccessKeys)(nil),
 		(*Query_GetState)(nil),
 		(*Query_GetObjects)(nil),
+		(*Query_ListFinishedUploads)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1347,7 +1424,7 @@ func file_internal_index_schema_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_queries_proto_rawDesc), len(file_internal_index_schema_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

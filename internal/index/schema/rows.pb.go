@@ -992,8 +992,10 @@ type LifecycleRule struct {
 	ExpiresDeleteMarkers *bool  `protobuf:"varint,11,opt,name=expires_delete_markers,json=expiresDeleteMarkers,proto3,oneof" json:"expires_delete_markers,omitempty"`
 	NoncurrentDays       uint32 `protobuf:"varint,12,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
 	NewerNoncurrentCount uint32 `protobuf:"varint,13,opt,name=newer_noncurrent_count,json=newerNoncurrentCount,proto3" json:"newer_noncurrent_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The filter has an empty Prefix. Gateways set it from cluster version 5 on.
+	HasEmptyPrefix bool `protobuf:"varint,14,opt,name=has_empty_prefix,json=hasEmptyPrefix,proto3" json:"has_empty_prefix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LifecycleRule) Reset() {
@@ -1115,6 +1117,13 @@ func (x *LifecycleRule) GetNewerNoncurrentCount() uint32 {
 		return x.NewerNoncurrentCount
 	}
 	return 0
+}
+
+func (x *LifecycleRule) GetHasEmptyPrefix() bool {
+	if x != nil {
+		return x.HasEmptyPrefix
+	}
+	return false
 }
 
 // AccessKey is immutable. Gateways evaluate its permissions.
@@ -1644,7 +1653,10 @@ type MultipartTarget struct {
 	Metadata *Metadata              `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	Tags     []*Pair                `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The algorithm and type, without a value.
-	Checksum      *Checksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum *Checksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// As in Condition. From cluster version 5 on, they must hold at the creation and at the completion.
+	IfMatch       string `protobuf:"bytes,6,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfNoneMatch   string `protobuf:"bytes,7,opt,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1724,20 @@ func (x *MultipartTarget) GetChecksum() *Checksum {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *MultipartTarget) GetIfMatch() string {
+	if x != nil {
+		return x.IfMatch
+	}
+	return ""
+}
+
+func (x *MultipartTarget) GetIfNoneMatch() string {
+	if x != nil {
+		return x.IfNoneMatch
+	}
+	return ""
 }
 
 type ResumableTarget struct {
@@ -2278,7 +2304,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
 	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12+\n" +
 	"\x0fmax_age_seconds\x18\x06 \x01(\rH\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
-	"\x10_max_age_seconds\"\xd9\x04\n" +
+	"\x10_max_age_seconds\"\x83\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2295,7 +2321,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	" \x01(\bR\x10hasFilterElement\x129\n" +
 	"\x16expires_delete_markers\x18\v \x01(\bH\x02R\x14expiresDeleteMarkers\x88\x01\x01\x12'\n" +
 	"\x0fnoncurrent_days\x18\f \x01(\rR\x0enoncurrentDays\x124\n" +
-	"\x16newer_noncurrent_count\x18\r \x01(\rR\x14newerNoncurrentCountB\x14\n" +
+	"\x16newer_noncurrent_count\x18\r \x01(\rR\x14newerNoncurrentCount\x12(\n" +
+	"\x10has_empty_prefix\x18\x0e \x01(\bR\x0ehasEmptyPrefixB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x19\n" +
 	"\x17_expires_delete_markers\"\xda\x01\n" +
@@ -2370,13 +2397,15 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\bUNLINKED\x10\x02\x12\f\n" +
 	"\bFINISHED\x10\x03\x12\r\n" +
 	"\tDISCARDED\x10\x04\x12\x11\n" +
-	"\rTOKEN_COUNTER\x10\x05\"\xd2\x01\n" +
+	"\rTOKEN_COUNTER\x10\x05\"\x91\x02\n" +
 	"\x0fMultipartTarget\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\bmetadata\x18\x03 \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12&\n" +
 	"\x04tags\x18\x04 \x03(\v2\x12.smalti.index.PairR\x04tags\x122\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\"\x9e\x01\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x12\x19\n" +
+	"\bif_match\x18\x06 \x01(\tR\aifMatch\x12\"\n" +
+	"\rif_none_match\x18\a \x01(\tR\vifNoneMatch\"\x9e\x01\n" +
 	"\x0fResumableTarget\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x1e\n" +
 	"\n" +

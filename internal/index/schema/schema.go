@@ -50,6 +50,11 @@ func DecodeFileID(encoded []byte) (fileid.ID, error) {
 		uint32(encoded[7]), uint32(encoded[8]), binary.BigEndian.Uint64(encoded[9:]))
 }
 
+// HasCondition reports whether the upload was created with a condition. t may be nil.
+func (t *MultipartTarget) HasCondition() bool {
+	return t.GetIfMatch() != "" || t.GetIfNoneMatch() != ""
+}
+
 // FormatETag returns the object's S3 ETag, without quotes.
 func (o *Object) FormatETag() string {
 	if o.PartCount == 0 {

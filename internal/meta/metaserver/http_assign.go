@@ -47,7 +47,11 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if len(reply.FileIDs) > 0 && !s.config.SharesBatchSignatures {
 		reply.FileID = reply.FileIDs[0]
 	}
-	reply.Token = parameters.Limits.Restrict(s.environment.Auth.IssueBatchToken(run.Volume, run.FirstKey, uint8(parameters.Count), expiresAt))
+	token := s.environment.Auth.IssueBatchToken(run.Volume, run.FirstKey, uint8(parameters.Count), expiresAt)
+	if token == "" && (parameters.Collection != "" || parameters.TTLSeconds != 0) {
+		token = auth.UploadKeys{Volume: run.Volume, FirstKey: run.FirstKey, Count: parameters.Count}.FormatUnsignedToken(expiresAt)
+	}
+	reply.Token = parameters.Limits.Restrict(token)
 	reply.Write(w, r)
 	return nil
 }

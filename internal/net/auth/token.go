@@ -45,6 +45,16 @@ func (c claims) coversKey(volumeID, key uint32) bool {
 	return c.volumeID == volumeID && c.firstKey <= key && key <= c.firstKey+uint32(c.extraKeyCount)
 }
 
+// encode returns a token without its key id and MAC.
+func (c claims) encode() (raw [tokenSize]byte) {
+	raw[0], raw[1] = getTokenVersion(c.scope), byte(c.scope)
+	binary.BigEndian.PutUint64(raw[6:], uint64(c.expiresAt))
+	binary.BigEndian.PutUint32(raw[14:], c.volumeID)
+	binary.BigEndian.PutUint32(raw[18:], c.firstKey)
+	raw[18] = c.extraKeyCount
+	return raw
+}
+
 // getTokenVersion makes release 0.1.0 refuse the scopes above ScopeAdmin, which it would take to include all others.
 func getTokenVersion(scope Scope) byte {
 	if scope > ScopeAdmin {
@@ -58,14 +68,8 @@ func (a *Authority) sign(c claims) string {
 	if keys == nil {
 		return ""
 	}
-	key := (*keys)[0]
-	var raw [tokenSize]byte
-	raw[0], raw[1] = getTokenVersion(c.scope), byte(c.scope)
+	key, raw := (*keys)[0], c.encode()
 	binary.BigEndian.PutUint32(raw[2:], key.id)
-	binary.BigEndian.PutUint64(raw[6:], uint64(c.expiresAt))
-	binary.BigEndian.PutUint32(raw[14:], c.volumeID)
-	binary.BigEndian.PutUint32(raw[18:], c.firstKey)
-	raw[18] = c.extraKeyCount
 	mac := key.computeMAC([claimsSize]byte(raw[:]))
 	copy(raw[claimsSize:], mac[:])
 	var text [tokenLength]byte

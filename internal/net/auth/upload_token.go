@@ -1,6 +1,10 @@
 package auth
 
-import "encoding/binary"
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"time"
+)
 
 // UploadKeys are the consecutive keys of one volume that an upload token covers.
 type UploadKeys struct {
@@ -16,4 +20,11 @@ func GetUploadKeys(token string) (keys UploadKeys, isUploadToken bool) {
 	keys.Count, raw[18] = uint32(raw[18])+1, 0
 	keys.Volume, keys.FirstKey = binary.BigEndian.Uint32(raw[14:]), binary.BigEndian.Uint32(raw[18:])
 	return keys, true
+}
+
+// FormatUnsignedToken returns the upload token of a cluster without credentials. It authorizes nothing, and
+// only tells a tus creation the volume of its assign, and so its collection and ttl.
+func (k UploadKeys) FormatUnsignedToken(expiresAt time.Time) string {
+	raw := claims{scope: scopeUpload, expiresAt: expiresAt.Unix(), volumeID: k.Volume, firstKey: k.FirstKey, extraKeyCount: uint8(k.Count - 1)}.encode()
+	return base64.RawURLEncoding.EncodeToString(raw[:])
 }

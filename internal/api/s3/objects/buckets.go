@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
@@ -101,6 +102,15 @@ func (s *Session) CreateBucket(ctx context.Context, name, region string) error {
 
 // ConfigureBucket ignores change.BucketId.
 func (s *Session) ConfigureBucket(ctx context.Context, name string, change *schema.ConfigureBucket) error {
+	if rules := change.Config.GetLifecycleRules(); slices.ContainsFunc(rules, (*schema.LifecycleRule).GetHasEmptyPrefix) {
+		isSupported, err := s.hasClusterVersion(ctx, name, version.Cluster5)
+		if err != nil {
+			return err
+		}
+		for _, rule := range rules {
+			rule.HasEmptyPrefix = rule.HasEmptyPrefix && isSupported
+		}
+	}
 	defer s.store.buckets.invalidateBucket(name)
 	_, _, err := s.updateAuditedBucket(ctx, audit.Event{Action: "ConfigureBucket", Bucket: name, Details: audit.DescribeMessage(change)}, func(bucketID uint64) *schema.Operation {
 		change := proto.CloneOf(change)

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/s3/checksum"
 	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
@@ -30,15 +31,24 @@ func (u UploadPath) newRef(bucketID uint64) *schema.UploadRef {
 	return &schema.UploadRef{Id: u.ID, BucketId: bucketID, Name: u.Key}
 }
 
-// CreateUpload returns the id of a new upload. It ignores write.Condition. sum is nil, or has no value.
+// CreateUpload returns the id of a new upload. write.Condition must hold now and at the completion. sum is nil, or has no value.
 func (s *Session) CreateUpload(ctx context.Context, write Write, sum *schema.Checksum) ([]byte, error) {
 	if err := checkKey(write.Key); err != nil {
 		return nil, err
+	}
+	if write.Condition != nil {
+		if isSupported, err := s.hasClusterVersion(ctx, write.Bucket, version.Cluster5); err != nil {
+			return nil, err
+		} else if !isSupported {
+			return nil, s3error.ServiceUnavailable.Errorf(`a condition on CreateMultipartUpload needs cluster version %d, `+
+				`which follows "smalti admin finalize"; until then, send it with the completion`, version.Cluster5)
+		}
 	}
 	nonce := make([]byte, schema.UploadNonceSize)
 	rand.Read(nonce)
 	result, _, err := s.updateBucket(ctx, write.Bucket, func(bucketID uint64) *schema.Operation {
 		target := &schema.MultipartTarget{BucketId: bucketID, Name: write.Key, Metadata: write.Metadata, Tags: write.Tags, Checksum: sum}
+		target.IfMatch, target.IfNoneMatch = write.Condition.GetIfMatch(), write.Condition.GetIfNoneMatch()
 		return &schema.Operation{Kind: &schema.Operation_CreateUpload{CreateUpload: &schema.CreateUpload{Nonce: nonce, Multipart: target}}}
 	})
 	return result.GetUploadId(), err

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
@@ -174,6 +175,14 @@ func (s *Session) updateBucket(
 		return err
 	})
 	return result, bucket, err
+}
+
+// hasClusterVersion precedes a write to the bucket with a field of that version, and reports whether the index has it.
+func (s *Session) hasClusterVersion(ctx context.Context, bucketName string, required version.Cluster) (bool, error) {
+	result, err := s.queryBucket(ctx, bucketName, permitWrite, func(uint64) *schema.Query {
+		return &schema.Query{Kind: &schema.Query_GetState{GetState: &schema.GetState{}}}
+	})
+	return result.GetState().GetClusterVersion() >= uint32(required), err
 }
 
 // Path names an object.

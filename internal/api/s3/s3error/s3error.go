@@ -62,6 +62,7 @@ var (
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
 	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
+	UnsupportedArgument               = Code{"UnsupportedArgument", http.StatusBadRequest}
 )
 
 func (c Code) Error() string { return c.Name }

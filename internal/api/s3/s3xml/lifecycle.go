@@ -1,6 +1,7 @@
 package s3xml
 
 import (
+	"cmp"
 	"crypto/rand"
 	"io"
 	"strings"
@@ -50,6 +51,7 @@ func readLifecycleRule(e *element) *schema.LifecycleRule {
 	}
 	addFilters(rule, filter)
 	addFilters(rule, filter.getChild("And"))
+	rule.HasEmptyPrefix = rule.Prefix == "" && cmp.Or(filter.getChild("Prefix"), filter.getChild("And").getChild("Prefix")) != nil
 	readActions(rule, e)
 	return rule
 }
@@ -130,8 +132,8 @@ func (w *Writer) addFilter(rule *schema.LifecycleRule) *Writer {
 		return w.AddText("Prefix", rule.Prefix)
 	}
 	defer w.OpenElement("Filter").CloseElement()
-	predicateCount := len(rule.Tags)
-	for _, isSet := range []bool{rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil} {
+	predicateCount, hasPrefix := len(rule.Tags), rule.Prefix != "" || rule.HasEmptyPrefix
+	for _, isSet := range []bool{hasPrefix, rule.SizeGreaterThan != nil, rule.SizeLessThan != nil} {
 		if isSet {
 			predicateCount++
 		}
@@ -139,7 +141,10 @@ func (w *Writer) addFilter(rule *schema.LifecycleRule) *Writer {
 	if predicateCount > 1 {
 		defer w.OpenElement("And").CloseElement()
 	}
-	w.AddOptionalText("Prefix", rule.Prefix).addTags(rule.Tags)
+	if hasPrefix {
+		w.AddText("Prefix", rule.Prefix)
+	}
+	w.addTags(rule.Tags)
 	if rule.SizeGreaterThan != nil {
 		w.AddNumber("ObjectSizeGreaterThan", *rule.SizeGreaterThan)
 	}

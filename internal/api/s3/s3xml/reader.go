@@ -67,7 +67,7 @@ func decodeDocument[T any](source io.Reader, rootName string, interpret func(roo
 		return result, s3error.MalformedXML.Errorf("the body is not a valid %s document: %v", rootName, err)
 	}
 	root := d.elements[0]
-	if root.isKnown = root.name == rootName; !root.isKnown {
+	if root.isKnown = root.name == rootName || rootName == completionRootName; !root.isKnown {
 		return result, s3error.MalformedXML.Errorf("the root element is %.100q, expected %s", root.name, rootName)
 	}
 	result = interpret(root)

@@ -19,6 +19,8 @@ import (
 const (
 	// NullVersionID is the version id of every object.
 	NullVersionID = "null"
+	// completionRootName stands for any name, since SDKs have sent several.
+	completionRootName = "CompleteMultipartUpload"
 	// checksumPrefix precedes the name of an algorithm in that of an element.
 	checksumPrefix = "Checksum"
 )
@@ -58,7 +60,10 @@ func DecodeLocationConstraint(source io.Reader) (string, error) {
 		return "", nil
 	}
 	return decodeDocument(buffered, "CreateBucketConfiguration", func(root *element) string {
-		for _, name := range []string{"Location", "Bucket", "Tags"} {
+		if e := root.getChild("Tags"); e != nil && len(e.children) > 0 { // After this code, Terraform sets the tags separately.
+			root.recordError(s3error.UnsupportedArgument, "CreateBucket does not support Tags: set them with PutBucketTagging")
+		}
+		for _, name := range []string{"Location", "Bucket"} {
 			if e := root.getChild(name); e != nil && len(e.children) > 0 {
 				root.recordError(s3error.NotImplemented, "the element %s of CreateBucketConfiguration is not implemented", name)
 			}
@@ -108,7 +113,7 @@ func readCondition(e *element) *schema.Condition {
 
 // DecodeCompletion returns the parts of a CompleteMultipartUpload. Of parts with the same number, the last one counts.
 func DecodeCompletion(source io.Reader) ([]objects.ListedPart, error) {
-	return decodeDocument(source, "CompleteMultipartUpload", func(root *element) (parts []objects.ListedPart) {
+	return decodeDocument(source, completionRootName, func(root *element) (parts []objects.ListedPart) {
 		for _, e := range root.listBoundedChildren("Part", schema.MaxPartNumber) {
 			part := readListedPart(e)
 			if last := len(parts) - 1; last >= 0 && part.Number == parts[last].Number {

@@ -1,0 +1,40 @@
+package s3
+
+import (
+	"testing"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+func (b *backend) raiseVersion() {
+	b.applyCommand(schema.NewCommand(&schema.Command_RaiseVersion{RaiseVersion: &schema.RaiseVersion{ClusterVersion: uint32(version.Cluster5)}}))
+}
+
+func TestConditionOfACreationHoldsAtTheCompletion(t *testing.T) {
+	b := newBackend(t)
+	g := b.newGateway()
+	g.expectCode("ServiceUnavailable", "POST", "/photos/cat?uploads", "", "If-None-Match", "*")
+	b.raiseVersion()
+	uploadPart := func(condition ...string) string {
+		target := "/photos/cat?uploadId=" + g.expectSuccess("POST", "/photos/cat?uploads", "", condition...).GetElement("UploadId")
+		g.expectSuccess("PUT", target+"&partNumber=1", "dog")
+		return target
+	}
+	exclusive := uploadPart("If-None-Match", "*")
+	etag := g.expectSuccess("PUT", "/photos/cat", "cat").Header["ETag"][0]
+	g.expectCode("PreconditionFailed", "POST", "/photos/cat?uploads", "", "If-None-Match", "*")
+	g.expectCode("PreconditionFailed", "POST", exclusive, formatCompletion("dog"))
+	g.expectCode("PreconditionFailed", "POST", exclusive, formatCompletion("dog"), "If-Match", etag)
+	g.expectContent("/photos/cat", "cat")
+
+	winner, loser := uploadPart("If-Match", etag), uploadPart("If-Match", etag)
+	g.expectCode("PreconditionFailed", "POST", winner, formatCompletion("dog"), "If-None-Match", "*")
+	for range 2 {
+		g.expectSuccess("POST", winner, formatCompletion("dog"))
+	}
+	g.expectCode("PreconditionFailed", "POST", loser, formatCompletion("dog"))
+	g.expectSuccess("DELETE", "/photos/cat", "")
+	g.expectSuccess("POST", exclusive, formatCompletion("dog"))
+	g.expectContent("/photos/cat", "dog")
+}
