@@ -151,3 +151,18 @@ func TestReadsWithoutTheLogFollowAPowerLossOfAllNodes(t *testing.T) {
 		c.expectAt(servers, http.StatusNotFound, ids[1])
 	})
 }
+
+// The servers here never learn of the rebuilt log, as in the first moments after the command.
+func TestRebuildEndsTheReadsWithoutTheLog(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(time.Second)
+		c.wipeMetadataNodes(0, 1, 2)
+		plan := c.planRecovery(new(protocol.PlanRecoveryRequest))
+		c.expectEverywhere(http.StatusOK, id, id)
+		_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
+		require.NoError(c.t, err)
+		c.cutFromMetadata(servers...)
+		c.expectAt(servers, http.StatusServiceUnavailable, id)
+	})
+}

@@ -26,6 +26,9 @@ var (
 	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
 	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)
 
+	// EndPeerReads is served by volume servers. Each then serves no read without the log, until the log has answered it again.
+	EndPeerReads = rpc.Declare[Empty, Empty](128, "EndPeerReads", rpc.RoleNode)
+
 	// CheckPositions is served by a metadata node in any state, and halts none.
 	CheckPositions = rpc.Declare[CheckPositionsRequest, CheckPositionsResponse](125, "CheckPositions", rpc.RoleNode)
 	// GetServerList is served by a metadata node from its local state.

@@ -162,10 +162,21 @@ func (s *Service) applyRecovery(ctx context.Context, request *protocol.ApplyReco
 		if err := s.installAtAllNodes(ctx, current, false); err != nil {
 			return err
 		}
+		if err := endPeerReads(ctx, current.allServers); err != nil {
+			return fmt.Errorf("nothing was changed; repeat the command, since a volume server has stopped answering: %w", err)
+		}
 		if _, err := s.describeStoppedNodes(ctx); err != nil {
 			return err
 		}
 		return s.installAtAllNodes(ctx, current, true)
+	})
+}
+
+// endPeerReads keeps servers from answering from the replaced log until they learn of the rebuild.
+func endPeerReads(ctx context.Context, servers []*source) error {
+	return callSources(ctx, servers, func(ctx context.Context, target *source) error {
+		_, err := protocol.EndPeerReads.Call(ctx, target.client, new(protocol.Empty))
+		return err
 	})
 }
 

@@ -30,10 +30,12 @@ type plan struct {
 	summary *protocol.RecoveryPlan
 	// allNodes install the plan, and nodes are those of them that give evidence.
 	allNodes, nodes []*source
-	recoveryCount   uint32
-	predecessors    []uint64 // The first is that of the volumes, and continues.
-	pages           []*protocol.RecoveryPage
-	lastPageBytes   int
+	// allServers have answered, whether or not they give evidence.
+	allServers    []*source
+	recoveryCount uint32
+	predecessors  []uint64 // The first is that of the volumes, and continues.
+	pages         []*protocol.RecoveryPage
+	lastPageBytes int
 }
 
 // Put implements replog.RecordWriter.
@@ -69,6 +71,7 @@ type planner struct {
 }
 
 func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
+	allServers := slices.Clone(servers)
 	loss := excludeLostSources(allNodes, &servers)
 	nodes := loss.nodes
 	if len(servers) == 0 {
@@ -86,7 +89,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if err != nil {
 		return nil, err
 	}
-	p.allNodes, p.cluster.Loss, p.summary.ExcludedSources = allNodes, loss.record, loss.excluded
+	p.allNodes, p.allServers, p.cluster.Loss, p.summary.ExcludedSources = allNodes, allServers, loss.record, loss.excluded
 	p.hasEveryServer = len(p.listIncompleteServers(servers)) == 0 && len(subtractAddresses(request.Inventory, listServerAddresses(servers))) == 0
 	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err

@@ -14,7 +14,16 @@ const barrierHedgeDelay = 150 * time.Millisecond
 func (s *Session) PermitsPeerReads() bool {
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
-	return s.feed.permitsPeerReads && s.refusal.Load() == nil
+	return s.feed.permitsPeerReads && s.refusal.Load() == nil && !s.mayHaveReplacedLog()
+}
+
+// EndPeerReads precedes the start of a rebuilt log, whose answers may differ from those of the log that the replicas know.
+func (s *Session) EndPeerReads() { s.peerReadsEndTime.Store(new(time.Now())) }
+
+// mayHaveReplacedLog turns false if the rebuild was abandoned, and the previous log runs again.
+func (s *Session) mayHaveReplacedLog() bool {
+	endTime, syncTime := s.peerReadsEndTime.Load(), s.heartbeats.lastSyncTime.Load()
+	return s.config.Witness.IsReplaced() || endTime != nil && (syncTime == nil || !syncTime.After(*endTime))
 }
 
 // WaitForHedgedBarrier is WaitForBarrier that also calls hedge if the barrier fails or is late, or if the

@@ -98,11 +98,13 @@ type Session struct {
 	pacer        *barrierPacer
 	// isBarrierLate is set from a barrier that failed or outlasted barrierHedgeDelay, until one succeeds.
 	isBarrierLate atomic.Bool
-	clock         *async.Lease[timebounds.Bounds]
-	heartbeats    heartbeatState
-	commits       batcher[Commit, protocol.FileState]
-	deletes       batcher[pendingDelete, string]
-	lookups       batcher[uint64, *protocol.FileRecord]
+	// peerReadsEndTime is nil before the first EndPeerReads.
+	peerReadsEndTime atomic.Pointer[time.Time]
+	clock            *async.Lease[timebounds.Bounds]
+	heartbeats       heartbeatState
+	commits          batcher[Commit, protocol.FileState]
+	deletes          batcher[pendingDelete, string]
+	lookups          batcher[uint64, *protocol.FileRecord]
 }
 
 // New returns a session that is not registered until Run.

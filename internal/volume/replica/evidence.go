@@ -26,6 +26,10 @@ func (m *Manager) RegisterRecovery() {
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
 	protocol.DescribeShard.Handle(m.config.RPC, m.describeShard)
+	protocol.EndPeerReads.Handle(m.config.RPC, func(context.Context, *protocol.Empty) (*protocol.Empty, error) {
+		m.session.EndPeerReads()
+		return new(protocol.Empty), nil
+	})
 	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 	protocol.PersistExpiry.Handle(m.config.RPC, m.persistExpiry)
