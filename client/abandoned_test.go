@@ -44,5 +44,7 @@ func TestAbandonedIDIsDeletedWhileItsReadIsUndecided(t *testing.T) {
 	store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", &source{size: maxHedgedSize + 1})
 	require.Eventually(t, func() bool { return readCount.Load() >= 3 || isDeleted.Load() }, 20*time.Second, time.Millisecond)
 	require.NoError(t, store.Close())
-	knownbug.ExpectFailure(t, "The Go client can leave the bytes of a failed upload", func(t require.TestingT) { require.True(t, isDeleted.Load()) })
+	knownbug.ExpectFailure(t, "The Go client can leave the bytes of a failed upload", `the abandoned id was not deleted`, func(t require.TestingT) {
+		require.True(t, isDeleted.Load(), "the abandoned id was not deleted")
+	})
 }

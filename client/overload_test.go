@@ -112,7 +112,7 @@ func TestHungUploadAtAServerThatAnswersPingsIsHedgedInAnOverload(t *testing.T) {
 
 func TestServerThatPausesBeforeItsReplyDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
 	latency := measurePausedUpload(t, targetLatency*9/10, false)
-	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", `is not less than "1s"`, func(t require.TestingT) {
 		require.Less(t, latency, time.Second)
 	})
 }

@@ -79,6 +79,8 @@ func TestNewVolumeGetsNoReplicaOnAFencedDisk(t *testing.T) {
 		for _, replica := range c.getVolume(id).Replicas {
 			serverIDs = append(serverIDs, replica.Server)
 		}
-		knownbug.ExpectFailure(c.t, "A new volume can get a replica on a fenced disk", func(t require.TestingT) { require.NotContains(t, serverIDs, fencedID) })
+		knownbug.ExpectFailure(c.t, "A new volume can get a replica on a fenced disk", `should not contain`, func(t require.TestingT) {
+			require.NotContains(t, serverIDs, fencedID)
+		})
 	})
 }

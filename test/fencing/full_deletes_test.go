@@ -25,7 +25,7 @@ func TestUnusedIDsAreDeletedOnTwoFullDisksWithoutTheThird(t *testing.T) {
 			status, reply = c.send(http.MethodDelete, servers[0].address, unusedIDs[0], "")
 		}
 		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], savedID, "")
-		knownbug.ExpectFailure(c.t, "A delete can get 503 on two completely full disks", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "A delete can get 503 on two completely full disks", `fewer than 2 replicas have recorded that`, func(t require.TestingT) {
 			require.Equal(t, http.StatusAccepted, status, "%s, with %d ids left", reply, len(unusedIDs))
 		})
 	})

@@ -90,6 +90,8 @@ func TestImportedFileWhoseHoldersAreLostIsListed(t *testing.T) {
 		c.expect(http.StatusOK, http.MethodGet, survivor, keptID, "")
 		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, survivor, lostID, ""), "only lost disks had this file")
 		listedIDs := c.listFilesWithoutHolder()
-		knownbug.ExpectFailure(c.t, "Imported files can keep a 503 after two disks are lost", func(t require.TestingT) { require.Contains(t, listedIDs, lostID) })
+		knownbug.ExpectFailure(c.t, "Imported files can keep a 503 after two disks are lost", `\(nil\) does not contain`, func(t require.TestingT) {
+			require.Contains(t, listedIDs, lostID)
+		})
 	})
 }

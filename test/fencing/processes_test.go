@@ -77,7 +77,7 @@ func TestTwoDuplicatedProcessesDoNotSaveASecondContent(t *testing.T) {
 		time.Sleep(time.Second)
 		status, reply := c.send(http.MethodPut, servers[2].address, id, "second")
 		require.NotZero(c.t, status, reply)
-		knownbug.ExpectFailure(c.t, "A duplicated process can save two contents under one id", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "A duplicated process can save two contents under one id", `Should not be: 201`, func(t require.TestingT) {
 			require.NotEqual(t, http.StatusCreated, status)
 		})
 	})

@@ -39,7 +39,9 @@ func (c *cluster) expectKnown503(title string, rightStatus int, id string) {
 	statuses := c.listStatuses(id, c.listServers()...)
 	require.Contains(c.t, statuses, http.StatusServiceUnavailable)
 	require.Subset(c.t, []int{rightStatus, http.StatusServiceUnavailable}, statuses)
-	knownbug.ExpectFailure(c.t, title, func(t require.TestingT) { require.Equal(t, []int{rightStatus}, statuses) })
+	knownbug.ExpectFailure(c.t, title, `actual +: .*503`, func(t require.TestingT) {
+		require.Equal(t, []int{rightStatus}, statuses)
+	})
 }
 
 func TestRebuildWithoutOneServerServesTheLastUpload(t *testing.T) {
@@ -84,7 +86,9 @@ func TestRebuildDuringAMigrationToleratesALostDisk(t *testing.T) {
 		c.powerOff(c.listServers()[2])
 		c.wipeMetadataNodes(0, 1, 2)
 		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
-		knownbug.ExpectFailure(c.t, "No rebuild is accepted during a migration without every disk", func(t require.TestingT) { require.Empty(t, plan.Refusal) })
+		knownbug.ExpectFailure(c.t, "No rebuild is accepted during a migration without every disk", `have not completed the migration`, func(t require.TestingT) {
+			require.Empty(t, plan.Refusal)
+		})
 	})
 }
 
@@ -94,6 +98,8 @@ func TestRebuildFindsAServerThatHasNeverRegistered(t *testing.T) {
 		c.wipeMetadataNodes(0, 1, 2)
 		c.start(c.newAddress(), newDisk())
 		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
-		knownbug.ExpectFailure(c.t, "A rebuild can report a running server as absent", func(t require.TestingT) { require.Empty(t, plan.AbsentServers) })
+		knownbug.ExpectFailure(c.t, "A rebuild can report a running server as absent", `but was \[v4:1\]`, func(t require.TestingT) {
+			require.Empty(t, plan.AbsentServers)
+		})
 	})
 }

@@ -224,7 +224,7 @@ func TestRestoreOfTheMetadataAndOfAWitnessServesNoDeletedFile(t *testing.T) {
 		c.restartAll(servers[1:], disks)
 		c.waitUntilReady(c.listServers()...)
 		statuses := c.listStatuses(id, c.listServers()...)
-		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", `should not contain 200`, func(t require.TestingT) {
 			require.NotContains(t, statuses, http.StatusOK)
 		})
 	})

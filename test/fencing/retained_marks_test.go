@@ -20,7 +20,7 @@ func TestRestartedReplicaDropsItsMarksAfterTheSeal(t *testing.T) {
 		c.sealAndCompact(id)
 		require.Empty(c.t, c.powerOffAndListMarkedVolumes(servers[1]))
 		volumes := c.powerOffAndListMarkedVolumes(restarted)
-		knownbug.ExpectFailure(c.t, "A server that crashes keeps the commit marks of its unsealed volumes", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "A server that crashes keeps the commit marks of its unsealed volumes", `but was \[\d+\]`, func(t require.TestingT) {
 			require.Empty(t, volumes)
 		})
 	})

@@ -58,7 +58,7 @@ func TestRetiredCopyWithoutAMarkRepairsAStripeThatHasLostItsHeader(t *testing.T)
 	simulateUnmarkedRetiredCopy(t, 0, func(v *sealedVolume) {
 		require.Equal(v.t, 1, v.countFullCopies())
 		status, _ := v.send(http.MethodGet, v.listReplicaServers()[0].address, v.ids[0], "")
-		knownbug.ExpectFailure(v.t, "A retired copy without a commit mark does not repair its volume's stripe", func(t require.TestingT) {
+		knownbug.ExpectFailure(v.t, "A retired copy without a commit mark does not repair its volume's stripe", `actual +: 503`, func(t require.TestingT) {
 			require.Equal(t, http.StatusOK, status)
 		})
 	})

@@ -141,7 +141,7 @@ func TestDeleteNeedsNoOperatorAfterTheServersOfAllIndexReplicasHaveDied(t *testi
 		time.Sleep(repairTime)
 		v.requireFiles()
 		status, _ := v.send(http.MethodDelete, v.listReplicaServers()[0].address, v.ids[5], "")
-		knownbug.ExpectFailure(v.t, "Deletes of an encoded volume get 503 after its replicas were recreated", func(t require.TestingT) {
+		knownbug.ExpectFailure(v.t, "Deletes of an encoded volume get 503 after its replicas were recreated", `actual +: 503`, func(t require.TestingT) {
 			require.Equal(t, http.StatusAccepted, status)
 		})
 	})
@@ -151,7 +151,7 @@ func TestDeleteIsAcknowledgedByIndexReplicasOnFullDisks(t *testing.T) {
 	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
 		failCatalogWrites(v.listReplicaServers()[1:]) // As once the catalogs have used up their reserves.
 		status, _ := v.send(http.MethodDelete, v.listReplicaServers()[0].address, v.ids[0], "")
-		knownbug.ExpectFailure(v.t, "Deletes in encoded volumes get 503 on completely full disks", func(t require.TestingT) {
+		knownbug.ExpectFailure(v.t, "Deletes in encoded volumes get 503 on completely full disks", `actual +: 503`, func(t require.TestingT) {
 			require.Equal(t, http.StatusAccepted, status)
 		})
 	})

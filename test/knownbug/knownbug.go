@@ -3,6 +3,7 @@ package knownbug
 
 import (
 	"fmt"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -12,11 +13,12 @@ import (
 )
 
 // ExpectFailure runs check, which asserts the right behavior on its argument. The test passes, and logs
-// the failure, if one of those assertions fails. It fails if they all hold, since the bug is then gone.
+// the failure, if an assertion fails with a message that matches the regular expression symptom. It fails
+// if any other assertion does, and if they all hold, since the bug is then gone.
 //
 // title is that of the bug's entry in docs/known-issues.md, or in the fault model of docs/guarantees.md. Assert the test's setup on t,
 // before this call, so that a broken setup does not count as the bug.
-func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
+func ExpectFailure(t testing.TB, title, symptom string, check func(t require.TestingT)) {
 	t.Helper()
 	var recorder failureRecorder
 	var group sync.WaitGroup
@@ -25,6 +27,12 @@ func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
 	if len(recorder.messages) == 0 {
 		t.Errorf("the known issue %q did not show: remove ExpectFailure from this test, and its entry from docs/", title)
 		return
+	}
+	for _, message := range recorder.messages {
+		if !regexp.MustCompile(symptom).MatchString(message) {
+			t.Errorf("the failure does not match the symptom %q of the known issue %q:%s", symptom, title, message)
+			return
+		}
 	}
 	t.Logf("expected failure, known issue %q:%s", title, strings.Join(recorder.messages, "\n"))
 }

@@ -55,7 +55,7 @@ func TestRestoreWithTheFirstReleaseIsRefused(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, status, body)
 	}
 	status, body := cluster.SendRequest(http.MethodGet, c.MetadataNodes[0].URL("/dir/lookup?fileId="+file.ID), nil, "")
-	knownbug.ExpectFailure(t, "Metadata hosts are restored together with the binary of 0.1.0", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "Metadata hosts are restored together with the binary of 0.1.0", `Should not be: 404`, func(t require.TestingT) {
 		require.NotEqual(t, http.StatusNotFound, status, body)
 	})
 }

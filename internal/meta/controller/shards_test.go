@@ -136,7 +136,7 @@ func TestListingsOfAnEncodedVolumeAreNoLargerThanThoseOfReplicas(t *testing.T) {
 	c := newEncodedCluster(t)
 	replicatedBytes, encodedBytes := 3*c.EncodeVolume(c.Volume(2)).SizeVT(), 3*c.EncodeVolume(c.Volume(1)).SizeVT()
 	require.Positive(t, replicatedBytes)
-	knownbug.ExpectFailure(t, "A restart of all volume servers loads more metadata in an encoded cluster", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "A restart of all volume servers loads more metadata in an encoded cluster", `Relative error is too high`, func(t require.TestingT) {
 		require.InEpsilon(t, replicatedBytes, encodedBytes, 0.1)
 	})
 }

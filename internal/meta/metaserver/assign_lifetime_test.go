@@ -15,7 +15,7 @@ func TestAssignKeepsItsLifetimeWhileTheOrderStalls(t *testing.T) {
 	read := linearizableRead{c.nodes[0].Server, &replog.ReadRound{Slots: []uint64{1 << 40}}, time.Now().Add(requestTimeout)}
 	excessLag, err := read.limitLag(t.Context(), maxAssignLag)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "An id can expire up to 9 s short of a minute", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "An id can expire up to 9 s short of a minute", `but was 9s`, func(t require.TestingT) {
 		require.Zero(t, excessLag, "assign subtracts this from expiresAt")
 	})
 }

@@ -19,5 +19,7 @@ func TestCollectionGetsAVolumeWhileOthersHaveRoom(t *testing.T) {
 		f.CreateVolume(volumeSize, 1, 2, 3) // It is empty, and reserves its space.
 	}
 	require.False(t, f.newPlanner().IsOutOfSpace())
-	knownbug.ExpectFailure(t, "A collection gets 507 while others still have room", func(t require.TestingT) { require.Positive(t, countPlannedVolumes()) })
+	knownbug.ExpectFailure(t, "A collection gets 507 while others still have room", `"0" is not positive`, func(t require.TestingT) {
+		require.Positive(t, countPlannedVolumes())
+	})
 }

@@ -19,7 +19,7 @@ func TestEmptyPoolGetsItsConnectionsWithinASecond(t *testing.T) {
 		c.ExpectFailover()
 		o := runOpenLoop(8000, time.Second, c.newHandshake(testClient{hello: "pool"}))
 		require.NotEmpty(t, o.admitted)
-		knownbug.ExpectFailure(t, "Thousands of new HTTPS connections at once take seconds", func(t require.TestingT) {
+		knownbug.ExpectFailure(t, "Thousands of new HTTPS connections at once take seconds", `is not less than "1s"`, func(t require.TestingT) {
 			require.Less(t, slices.Max(slices.Concat(o.admitted, o.refused)), timeouts.Promised)
 		})
 	})

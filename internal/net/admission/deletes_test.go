@@ -139,6 +139,8 @@ func TestServerThatHasJustStartedAdmitsItsBacklogOfDeletes(t *testing.T) {
 		}
 		deletes.Wait()
 		require.GreaterOrEqual(t, len(deletes.admitted), initialVolumeDeleteLimit)
-		knownbug.ExpectFailure(t, "Deletes are late after an outage at a high rate", func(t require.TestingT) { require.Empty(t, deletes.refused) })
+		knownbug.ExpectFailure(t, "Deletes are late after an outage at a high rate", `but was \[250ms`, func(t require.TestingT) {
+			require.Empty(t, deletes.refused)
+		})
 	})
 }

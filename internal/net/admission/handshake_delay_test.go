@@ -20,7 +20,7 @@ func TestHandshakeOfAGrowingPoolIsServedOrRefusedWithinOneSecond(t *testing.T) {
 		require.NotEmpty(t, o.admitted)
 		longestWait = slices.Max(append(o.admitted, o.refused...))
 	})
-	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", `is not less than "1s"`, func(t require.TestingT) {
 		require.Less(t, longestWait, timeouts.Promised)
 	})
 }

@@ -22,7 +22,7 @@ func TestStalledDownloadEndsAfterStallTimeout(t *testing.T) {
 		server.checkConnections()
 		time.Sleep(10 * time.Millisecond)
 	}
-	knownbug.ExpectFailure(t, "A stalled download stays open for up to 5 minutes", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "A stalled download stays open for up to 5 minutes", `but has 0`, func(t require.TestingT) {
 		require.Len(t, writeErr, 1, "the write is still blocked after the checks of four times StallTimeout")
 	})
 	require.Eventually(t, func() bool {

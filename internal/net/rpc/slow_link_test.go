@@ -30,7 +30,9 @@ func TestSilentNodeIsLeftWithinASecondOnACongestedLink(t *testing.T) {
 			time.Sleep(pauseCheckInterval)
 			synctest.Wait()
 		}
-		knownbug.ExpectFailure(t, "A client can confuse a bad link and a failed node", func(t require.TestingT) { require.True(t, isLeft) })
+		knownbug.ExpectFailure(t, "A client can confuse a bad link and a failed node", `the client has not left the silent node`, func(t require.TestingT) {
+			require.True(t, isLeft, "the client has not left the silent node")
+		})
 	})
 }
 

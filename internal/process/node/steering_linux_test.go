@@ -91,7 +91,9 @@ func TestHealthCheckOfALoadBalancerConnectsWhileCallersFillTheListenQueue(t *tes
 		require.NoError(t, err)
 		require.NoError(t, conn.Close())
 	}
-	knownbug.ExpectFailure(t, "A flood of new connections can keep some health checks from connecting", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectFailure(t, "A flood of new connections can keep some health checks from connecting", `i/o timeout`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }
 
 func TestHealthPortServesOnlyMonitoring(t *testing.T) {

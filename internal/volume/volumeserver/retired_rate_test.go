@@ -22,7 +22,7 @@ func TestComparisonForARetiredTargetKeepsTheRepairRate(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.NotEmpty(t, response.Digests[0])
-	knownbug.ExpectFailure(t, "The check before a moved replica is erased ignores `repair-rate`", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "The check before a moved replica is erased ignores `repair-rate`", `is not greater than "30s"`, func(t require.TestingT) {
 		require.Greater(t, time.Since(start), fileSize/bytesPerSecond*time.Second/2)
 	})
 }

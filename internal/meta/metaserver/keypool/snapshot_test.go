@@ -26,7 +26,7 @@ func TestClusterThatResumesFromASnapshotIssuesNoKeyTwice(t *testing.T) {
 		held.ranges = snapshot
 		second := pool.Take(nil, 1, 1)
 		require.Equal(t, first[0].Volume, second[0].Volume)
-		knownbug.ExpectFailure(t, "Metadata nodes that resume together from snapshots of their memory can issue an id again", func(t require.TestingT) {
+		knownbug.ExpectFailure(t, "Metadata nodes that resume together from snapshots of their memory can issue an id again", `Should not be: 0x`, func(t require.TestingT) {
 			require.NotEqual(t, first[0].FirstKey, second[0].FirstKey)
 		})
 	})
