@@ -1,9 +1,10 @@
-SIMULATION_TIME ?= 3m
+# The rarest path is in one seed of 50.
+SIMULATION_SEEDS ?= 420
 SIMULATE_SYSTEM = go test ./test/simulation -v -count 1 -timeout 0 -rounds 3 -first-seed $(SEED)
 
 .PHONY: simulate-system
-simulate-system: ## Simulate the whole system on all cores for SIMULATION_TIME, from SEED on; fail unless every fault and rare path is reached
-	$(SIMULATE_SYSTEM) -run TestCampaign -campaign-time $(SIMULATION_TIME) $(SIMULATION_FLAGS)
+simulate-system: ## Simulate the whole system on all cores with SIMULATION_SEEDS seeds, from SEED on; fail unless every fault and rare path is reached
+	$(SIMULATE_SYSTEM) -run TestCampaign -campaign-seeds $(SIMULATION_SEEDS) $(SIMULATION_FLAGS)
 
 .PHONY: simulate-system-seed
 simulate-system-seed: ## Replay SEED of that simulation; SIMULATION_FLAGS="-logs -answers" prints more

@@ -26,16 +26,13 @@ import (
 )
 
 var (
-	campaignTime    = flag.Duration("campaign-time", 0, "how long TestCampaign starts seeds")
-	replayPeriod    = flag.Uint64("replay-period", 16, "TestCampaign runs one in this many seeds twice")
-	isReplay        = flag.Bool("replay", false, "run TestReplay")
-	outputDirectory = flag.String("output-directory", "", "a new directory for the output of failed seeds, and the deterministic binary")
+	campaignSeedCount = flag.Uint64("campaign-seeds", 0, "the number of consecutive seeds that TestCampaign runs")
+	replayPeriod      = flag.Uint64("replay-period", 16, "TestCampaign runs one in this many seeds twice")
+	isReplay          = flag.Bool("replay", false, "run TestReplay")
+	outputDirectory   = flag.String("output-directory", "", "a new directory for the output of failed seeds, and the deterministic binary")
 )
 
 const (
-	// A campaign outlasts -campaign-time, up to this many seeds, until it has reached every path. So a slow machine passes too.
-	// The rarest path is in one seed of 50.
-	maxCoverageSeedCount = 400
 	// seedTimeout is in real time, and only detects a hang. Most seeds take 15 s, and a few with stripes ten times that.
 	seedTimeout = 5 * time.Minute
 	// maxExcerptLength bounds what a campaign prints of a failed seed.
@@ -106,7 +103,7 @@ func runSeedsUntil(ctx context.Context, run func(seed uint64)) {
 }
 
 func TestCampaign(t *testing.T) {
-	if *campaignTime == 0 {
+	if *campaignSeedCount == 0 {
 		t.Skip("run with: make simulate-system")
 	}
 	binary := buildSimulation(t)
@@ -115,10 +112,13 @@ func TestCampaign(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	endTime := time.Now().Add(*campaignTime)
 	var mutex sync.Mutex
 	total, passedCount := result{Counts: map[string]int{}}, 0
 	runSeedsUntil(ctx, func(seed uint64) {
+		if seed-*firstSeed >= *campaignSeedCount {
+			cancel()
+			return
+		}
 		outcome, err := runSeedProcess(binary, seed)
 		if err == nil && (seed-*firstSeed)%*replayPeriod == 0 {
 			err = checkReplay(binary, seed, outcome.Trace)
@@ -130,9 +130,6 @@ func TestCampaign(t *testing.T) {
 		} else {
 			passedCount++
 			total.addResult(outcome)
-		}
-		if time.Now().After(endTime) && (t.Failed() || len(total.listUnreachedCounts()) == 0 || seed-*firstSeed >= maxCoverageSeedCount) {
-			cancel()
 		}
 	})
 	for _, name := range slices.Sorted(maps.Keys(total.Counts)) {
