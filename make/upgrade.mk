@@ -2,6 +2,7 @@
 RELEASE_COMMIT_0.1.0 = a0913eb
 RELEASE_COMMIT_0.2.0 = 8eb666f
 RELEASE_COMMIT_0.3.0 = 2f02243
+RELEASE_COMMIT_0.4.0 = 4c38ef50
 
 bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 	rm -rf $(@D)
@@ -11,7 +12,7 @@ bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 		go build -C "$$source" -trimpath -o "$(CURDIR)/$(@D)/" ./cmd/load ./cmd/smalti && rm -r "$$source"
 
 .PHONY: test-upgrade
-test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti bin/releases/0.3.0/smalti ## Upgrade a cluster of each earlier release, and roll it back (needs git)
+test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti bin/releases/0.3.0/smalti bin/releases/0.4.0/smalti ## Upgrade a cluster of each earlier release, and roll it back (needs git)
 	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRollback|TestEarlyRelease|TestRestoreWith|ReturnedToRelease030' ./test/upgrade ./test/imports
 	go test -count=1 ./test/fencing -run TestMigrationOutlastsAPowerLossAtEachSync -migration-sync-stride=1
 

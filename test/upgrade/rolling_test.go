@@ -145,7 +145,12 @@ func (u *upgrade) requireRegistrationRefused(binary string, server *cluster.Node
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	const release, previousVersion = "0.3.0", version.Cluster3
+	for release, previousVersion := range map[string]version.Cluster{"0.3.0": version.Cluster3, "0.4.0": version.Cluster4} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, release, previousVersion) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, release string, previousVersion version.Cluster) {
 	previous, current := getReleaseProgram(t, release, "smalti"), cluster.BuildBinary(t)
 	c := cluster.Start(t, cluster.Options{Binary: previous, VolumeSize: "32MiB", DiskSize: "4GiB"})
 	u := startLoad(t, c, getReleaseProgram(t, release, "load"))

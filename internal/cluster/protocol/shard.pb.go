@@ -260,60 +260,6 @@ func (x *WriteShardRequest) GetErasedBeforeUnixMilli() int64 {
 	return 0
 }
 
-type ReadShardDescriptorResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The encoded ShardDescriptor.
-	Encoded []byte `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
-	// As in WriteShardRequest. 0 if the disk knows no such time.
-	ErasedBeforeUnixMilli int64 `protobuf:"varint,2,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
-}
-
-func (x *ReadShardDescriptorResponse) Reset() {
-	*x = ReadShardDescriptorResponse{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadShardDescriptorResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadShardDescriptorResponse) ProtoMessage() {}
-
-func (x *ReadShardDescriptorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadShardDescriptorResponse.ProtoReflect.Descriptor instead.
-func (*ReadShardDescriptorResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReadShardDescriptorResponse) GetEncoded() []byte {
-	if x != nil {
-		return x.Encoded
-	}
-	return nil
-}
-
-func (x *ReadShardDescriptorResponse) GetErasedBeforeUnixMilli() int64 {
-	if x != nil {
-		return x.ErasedBeforeUnixMilli
-	}
-	return 0
-}
-
 // ReadShardRequest returns blocks, which the caller verifies.
 type ReadShardRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +278,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +290,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +303,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadShardRequest) GetShard() *ShardLocator {
@@ -408,13 +354,15 @@ type ShardStatus struct {
 	// Empty if is_corrupt is set.
 	DescriptorDigest []byte `protobuf:"bytes,1,opt,name=descriptor_digest,json=descriptorDigest,proto3" json:"descriptor_digest,omitempty"`
 	IsCorrupt        bool   `protobuf:"varint,2,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in WriteShardRequest. 0 if the disk knows no such time. Release 0.4.0 omits it.
+	ErasedBeforeUnixMilli int64 `protobuf:"varint,3,opt,name=erased_before_unix_milli,json=erasedBeforeUnixMilli,proto3" json:"erased_before_unix_milli,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +374,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +387,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardStatus) GetDescriptorDigest() []byte {
@@ -456,6 +404,13 @@ func (x *ShardStatus) GetIsCorrupt() bool {
 	return false
 }
 
+func (x *ShardStatus) GetErasedBeforeUnixMilli() int64 {
+	if x != nil {
+		return x.ErasedBeforeUnixMilli
+	}
+	return 0
+}
+
 // PersistVolumeRequest asks a replica to sync in its catalog the volume, at epoch or later, and the tombstones of deleted.
 type PersistVolumeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +424,7 @@ type PersistVolumeRequest struct {
 
 func (x *PersistVolumeRequest) Reset() {
 	*x = PersistVolumeRequest{}
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +436,7 @@ func (x *PersistVolumeRequest) String() string {
 func (*PersistVolumeRequest) ProtoMessage() {}
 
 func (x *PersistVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +449,7 @@ func (x *PersistVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PersistVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PersistVolumeRequest) GetVolume() uint32 {
@@ -544,10 +499,7 @@ const file_internal_cluster_protocol_shard_proto_rawDesc = "" +
 	"\n" +
 	"descriptor\x18\b \x01(\fR\n" +
 	"descriptor\x127\n" +
-	"\x18erased_before_unix_milli\x18\t \x01(\x03R\x15erasedBeforeUnixMilli\"p\n" +
-	"\x1bReadShardDescriptorResponse\x12\x18\n" +
-	"\aencoded\x18\x01 \x01(\fR\aencoded\x127\n" +
-	"\x18erased_before_unix_milli\x18\x02 \x01(\x03R\x15erasedBeforeUnixMilli\"\x88\x02\n" +
+	"\x18erased_before_unix_milli\x18\t \x01(\x03R\x15erasedBeforeUnixMilli\"\x88\x02\n" +
 	"\x10ReadShardRequest\x123\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1d.smalti.protocol.ShardLocatorR\x05shard\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -556,11 +508,12 @@ const file_internal_cluster_protocol_shard_proto_rawDesc = "" +
 	"blockCount\x122\n" +
 	"\x15readahead_block_count\x18\x04 \x01(\rR\x13readaheadBlockCount\x12#\n" +
 	"\ris_background\x18\x05 \x01(\bR\fisBackground\x12$\n" +
-	"\x0eis_from_device\x18\x06 \x01(\bR\fisFromDevice\"Y\n" +
+	"\x0eis_from_device\x18\x06 \x01(\bR\fisFromDevice\"\x92\x01\n" +
 	"\vShardStatus\x12+\n" +
 	"\x11descriptor_digest\x18\x01 \x01(\fR\x10descriptorDigest\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"^\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\x127\n" +
+	"\x18erased_before_unix_milli\x18\x03 \x01(\x03R\x15erasedBeforeUnixMilli\"^\n" +
 	"\x14PersistVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -578,19 +531,18 @@ func file_internal_cluster_protocol_shard_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_shard_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_protocol_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_protocol_shard_proto_goTypes = []any{
-	(*ShardDescriptor)(nil),             // 0: smalti.protocol.ShardDescriptor
-	(*ShardLocator)(nil),                // 1: smalti.protocol.ShardLocator
-	(*WriteShardRequest)(nil),           // 2: smalti.protocol.WriteShardRequest
-	(*ReadShardDescriptorResponse)(nil), // 3: smalti.protocol.ReadShardDescriptorResponse
-	(*ReadShardRequest)(nil),            // 4: smalti.protocol.ReadShardRequest
-	(*ShardStatus)(nil),                 // 5: smalti.protocol.ShardStatus
-	(*PersistVolumeRequest)(nil),        // 6: smalti.protocol.PersistVolumeRequest
-	(*Volume)(nil),                      // 7: smalti.protocol.Volume
+	(*ShardDescriptor)(nil),      // 0: smalti.protocol.ShardDescriptor
+	(*ShardLocator)(nil),         // 1: smalti.protocol.ShardLocator
+	(*WriteShardRequest)(nil),    // 2: smalti.protocol.WriteShardRequest
+	(*ReadShardRequest)(nil),     // 3: smalti.protocol.ReadShardRequest
+	(*ShardStatus)(nil),          // 4: smalti.protocol.ShardStatus
+	(*PersistVolumeRequest)(nil), // 5: smalti.protocol.PersistVolumeRequest
+	(*Volume)(nil),               // 6: smalti.protocol.Volume
 }
 var file_internal_cluster_protocol_shard_proto_depIdxs = []int32{
-	7, // 0: smalti.protocol.ShardDescriptor.volume:type_name -> smalti.protocol.Volume
+	6, // 0: smalti.protocol.ShardDescriptor.volume:type_name -> smalti.protocol.Volume
 	1, // 1: smalti.protocol.WriteShardRequest.shard:type_name -> smalti.protocol.ShardLocator
 	1, // 2: smalti.protocol.ReadShardRequest.shard:type_name -> smalti.protocol.ShardLocator
 	3, // [3:3] is the sub-list for method output_type
@@ -612,7 +564,7 @@ func file_internal_cluster_protocol_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_shard_proto_rawDesc), len(file_internal_cluster_protocol_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

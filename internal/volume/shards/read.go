@@ -116,12 +116,12 @@ func (s *Service) statShard(_ context.Context, locator *protocol.ShardLocator) (
 	case stored.isCorrupt:
 		return &protocol.ShardStatus{IsCorrupt: true}, nil
 	case err == nil && stored.isIntact(nil) && s.manager.IsDiskUsable(d.Disk):
-		return &protocol.ShardStatus{DescriptorDigest: stored.origin.digest}, nil
+		return &protocol.ShardStatus{DescriptorDigest: stored.origin.digest, ErasedBeforeUnixMilli: s.ledgers.GetErasureTime(d.Disk, id.String())}, nil
 	}
 	return nil, rpc.Errorf(rpc.Misdirected, "%s at %s has no shard %s in service", d.Directory(), s.session.Address(), id)
 }
 
-func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocator) (*protocol.ReadShardDescriptorResponse, error) {
+func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocator) (*rpc.Bytes, error) {
 	d, id, err := s.leaseShard(locator)
 	if err != nil {
 		return nil, redirect(err)
@@ -130,5 +130,5 @@ func (s *Service) readDescriptor(_ context.Context, locator *protocol.ShardLocat
 	defer d.Tasks().End()
 	encoded, _, err := d.store.ReadDescriptor(id)
 	s.recordReadError(d, id, err)
-	return &protocol.ReadShardDescriptorResponse{Encoded: encoded, ErasedBeforeUnixMilli: s.ledgers.GetErasureTime(d.Disk, id.String())}, redirect(err)
+	return (*rpc.Bytes)(&encoded), redirect(err)
 }

@@ -74,11 +74,11 @@ func (s *Service) rebuildShard(ctx context.Context, d *disk, id shard.ID) error 
 	if !isMember(placement, d, id) {
 		return fmt.Errorf("volume %d does not have the shard on this disk", volumeID)
 	}
-	source, err := s.config.Stripes.FetchDescriptorResponse(ctx, placement, placement.DescriptorDigest)
+	encoded, erasedBefore, err := s.config.Stripes.FetchDatedDescriptor(ctx, placement)
 	if err != nil {
 		return err
 	}
-	descriptor, err := stripeclient.DecodeDescriptor(source.Encoded)
+	descriptor, err := stripeclient.DecodeDescriptor(encoded)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (s *Service) rebuildShard(ctx context.Context, d *disk, id shard.ID) error 
 		return err
 	}
 	defer releaseMemory()
-	w, err := s.beginWrite(ctx, d, id, s.newFileOrigin(volumeID, placement), 0, descriptor.BlockCount(), source.ErasedBeforeUnixMilli)
+	w, err := s.beginWrite(ctx, d, id, s.newFileOrigin(volumeID, placement), 0, descriptor.BlockCount(), erasedBefore)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (s *Service) rebuildShard(ctx context.Context, d *disk, id shard.ID) error 
 	if err := descriptor.RebuildShard(ctx, access, id.Index, throttledWriter{ctx, w, d.repairRate}, batchRowCount); err != nil {
 		return err
 	}
-	if err := s.commitWrite(d, w, source.Encoded); err != nil {
+	if err := s.commitWrite(d, w, encoded); err != nil {
 		return err
 	}
 	s.metrics.rebuiltShards.Inc()

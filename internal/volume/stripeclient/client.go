@@ -107,17 +107,27 @@ var (
 
 // FetchDescriptor returns the encoded descriptor with descriptorDigest from any member of placement.
 func (c *Client) FetchDescriptor(ctx context.Context, placement *protocol.Stripe, descriptorDigest []byte) ([]byte, error) {
-	response, err := c.FetchDescriptorResponse(ctx, placement, descriptorDigest)
-	return response.GetEncoded(), err
+	encoded, _, err := c.fetchDescriptor(ctx, placement, descriptorDigest)
+	return encoded, err
 }
 
-// FetchDescriptorResponse is FetchDescriptor with the other fields of that member's response.
-func (c *Client) FetchDescriptorResponse(ctx context.Context, placement *protocol.Stripe, descriptorDigest []byte) (*protocol.ReadShardDescriptorResponse, error) {
+// FetchDatedDescriptor is FetchDescriptor with that member's ShardStatus.ErasedBeforeUnixMilli, or 0 if it does not answer again.
+func (c *Client) FetchDatedDescriptor(ctx context.Context, placement *protocol.Stripe) (encoded []byte, erasedBefore int64, _ error) {
+	encoded, member, err := c.fetchDescriptor(ctx, placement, placement.DescriptorDigest)
+	if err != nil {
+		return nil, 0, err
+	}
+	status, _ := c.statShard(ctx, placement, int(member.Index), placement.DescriptorDigest)
+	return encoded, status.GetErasedBeforeUnixMilli(), nil
+}
+
+func (c *Client) fetchDescriptor(ctx context.Context, placement *protocol.Stripe, descriptorDigest []byte) ([]byte, *protocol.ShardMember, error) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
 	type result struct {
-		response *protocol.ReadShardDescriptorResponse
-		err      error
+		member  *protocol.ShardMember
+		encoded *rpc.Bytes
+		err     error
 	}
 	members, failure := placement.GetMembers(), errNoMember
 	results := make(chan result, len(members))
@@ -125,15 +135,15 @@ func (c *Client) FetchDescriptorResponse(ctx context.Context, placement *protoco
 		var hedgeTimeout <-chan time.Time
 		if startedCount < len(members) {
 			member := members[(int(GetID(placement)[0])+startedCount)%len(members)]
-			protocol.ReadShardDescriptor.Start(c.peers.BulkClient(member.Address), newLocator(placement, member), func(response *protocol.ReadShardDescriptorResponse, err error) {
-				results <- result{response, err}
+			protocol.ReadShardDescriptor.Start(c.peers.BulkClient(member.Address), newLocator(placement, member), func(encoded *rpc.Bytes, err error) {
+				results <- result{member, encoded, err}
 			})
 			startedCount, hedgeTimeout = startedCount+1, time.After(hedgeDelay)
 		}
 		select {
 		case fetched := <-results:
-			if fetched.err == nil && bytes.Equal(ComputeDigest(fetched.response.Encoded), descriptorDigest) {
-				return fetched.response, nil
+			if fetched.err == nil && bytes.Equal(ComputeDigest(*fetched.encoded), descriptorDigest) {
+				return *fetched.encoded, fetched.member, nil
 			}
 			endedCount, failure = endedCount+1, cmp.Or(fetched.err, errOtherDescriptor)
 		case <-hedgeTimeout:
@@ -141,5 +151,5 @@ func (c *Client) FetchDescriptorResponse(ctx context.Context, placement *protoco
 			endedCount, failure = len(members), ctx.Err()
 		}
 	}
-	return nil, rpc.Errorf(rpc.Unavailable, "no member has returned the descriptor of stripe %s: %s", GetID(placement), failure.Error())
+	return nil, nil, rpc.Errorf(rpc.Unavailable, "no member has returned the descriptor of stripe %s: %s", GetID(placement), failure.Error())
 }
