@@ -22,7 +22,10 @@ func TestRollingUpgradeKeepsStripesAndObjects(t *testing.T) {
 	photos, objectCount := g.openBucket(features.AccessKey), 0
 	replaceBinaries := func(step, binary string, stop func(...*cluster.Node), nodes []*cluster.Node) {
 		for _, node := range nodes {
-			u.replaceBinaries(step, binary, stop, node)
+			stop(node)
+			node.Command[0] = binary
+			cluster.Restart(node)
+			u.checkLoad("", step+" "+node.Name())
 			objectCount++
 			key, content := fmt.Sprint("new-", objectCount), generateContent(objectCount)
 			photos.requireStatus(http.StatusOK, http.MethodPut, "/"+key, content)
@@ -55,6 +58,7 @@ func TestRollingUpgradeKeepsStripesAndObjects(t *testing.T) {
 	require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 4 to 5")
 	replaceBinaries("keep a gateway", previous, cluster.Stop, c.Gateways)
 	replaceBinaries("upgrade", current, cluster.Stop, c.Gateways)
+	u.checkLoad("audit", "audit")
 	u.stopLoad()
 	features.requireAll(t, c)
 }

@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
 const (
-	// loadBytes leaves room for the largest row in an operation.
+	// loadBytes ends an operation. A larger row has one of its own.
 	loadBytes          = 64 << 10
 	maxConcurrentLoads = 8
 )
@@ -22,67 +26,103 @@ const (
 // Load is the transfer of a snapshot to the index of a new cluster. Each step may be repeated.
 type Load struct {
 	index      *Index
-	snapshot   *Snapshot
-	id, lastID uint64
+	id         uint64
 	isFinished bool
 }
 
 // BeginLoad makes the index answer 503 for every bucket, until Finish.
-func (i *Index) BeginLoad(ctx context.Context, snapshot *Snapshot, id uint64) (*Load, error) {
-	l := &Load{index: i, snapshot: snapshot, id: id}
-	err := snapshot.read(func(reader names.Reader) error {
-		state, err := names.ReadState(reader)
-		l.lastID = state.GetLastId()
-		return err
-	})
-	if err != nil {
+func (i *Index) BeginLoad(ctx context.Context, id uint64) (*Load, error) {
+	if err := i.waitForVersion(ctx, version.Cluster5); err != nil {
 		return nil, err
 	}
-	status, err := l.loadRows(ctx, nil, false)
+	l := &Load{index: i, id: id}
+	status, err := l.loadRows(ctx, new(schema.LoadRows))
 	if l.isFinished = status == schema.Status_ALREADY_FINISHED; status == schema.Status_ALREADY_EXISTS {
 		return nil, errors.New("the name index of the cluster has had a bucket; a restore needs a new one")
 	}
 	return l, err
 }
 
-func (l *Load) loadRows(ctx context.Context, rows []*schema.Row, isLast bool) (schema.Status, error) {
-	operation := &schema.Operation{Kind: &schema.Operation_LoadRows{LoadRows: &schema.LoadRows{LoadId: l.id, LastId: l.lastID, Rows: rows, IsLast: isLast}}}
-	result, err := l.index.apply(ctx, operation, schema.Status_ALREADY_FINISHED)
+// waitForVersion allows for a new index, which raises its version once each of its nodes has started.
+func (i *Index) waitForVersion(ctx context.Context, required version.Cluster) error {
+	for deadline := time.Now().Add(clusterclient.RetryTimeout); ; {
+		state, err := i.ReadState(ctx)
+		if err != nil || state.ClusterVersion >= uint32(required) {
+			return err
+		}
+		if time.Now().After(deadline) || !async.Sleep(ctx, names.ReportInterval) {
+			return fmt.Errorf(`the name index has cluster version %d, expected %d; start every index node with this release, and run "smalti admin finalize"`,
+				state.ClusterVersion, required)
+		}
+	}
+}
+
+func newLoadOperation(load *schema.LoadRows) *schema.Operation {
+	return &schema.Operation{Kind: &schema.Operation_LoadRows{LoadRows: load}}
+}
+
+func (l *Load) loadRows(ctx context.Context, load *schema.LoadRows) (schema.Status, error) {
+	load.LoadId = l.id
+	result, err := l.index.apply(ctx, newLoadOperation(load), schema.Status_ALREADY_FINISHED)
 	if err != nil {
 		err = fmt.Errorf("load the name index: %w", err)
 	}
 	return result.GetStatus(), err
 }
 
-// Finish writes all buckets and objects.
-func (l *Load) Finish(ctx context.Context) error {
+// visitLoads calls visit with the operations of a load, except for its first and last. The receiver may be nil.
+func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, visit func(*schema.LoadRows) error) error {
+	if s == nil {
+		return nil
+	}
+	return s.read(func(reader names.Reader) error {
+		state, err := names.ReadState(reader)
+		if err != nil {
+			return err
+		}
+		if err := visit(&schema.LoadRows{LastId: state.LastId}); err != nil {
+			return err
+		}
+		pending, pendingBytes := new(schema.LoadRows), 0
+		err = names.ExportRows(reader, isSelected, func(row *schema.Row) (err error) {
+			if pendingBytes > 0 && pendingBytes+row.SizeVT() > loadBytes {
+				err = visit(pending)
+				pending, pendingBytes = new(schema.LoadRows), 0
+			}
+			pending.Rows, pendingBytes = append(pending.Rows, row), pendingBytes+row.SizeVT()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return visit(pending)
+	})
+}
+
+// CheckLoad fails if an index would refuse an operation of the load of s. The receiver may be nil.
+func (s *Snapshot) CheckLoad() error {
+	return s.visitLoads(func(*names.StoredObject) bool { return true }, func(load *schema.LoadRows) error {
+		load.LoadId = 1
+		return newLoadOperation(load).Check()
+	})
+}
+
+// Finish writes the buckets of snapshot, which may be nil, and its objects for which isSelected holds.
+func (l *Load) Finish(ctx context.Context, snapshot *Snapshot, isSelected func(*names.StoredObject) bool) error {
 	if l.isFinished {
 		return nil
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLoads)
-	var pending []*schema.Row
-	pendingBytes := 0
-	startLoad := func() {
-		rows := pending
+	err := snapshot.visitLoads(isSelected, func(load *schema.LoadRows) error {
 		group.Go(func() error {
-			_, err := l.loadRows(groupCtx, rows, false)
+			_, err := l.loadRows(groupCtx, load)
 			return err
 		})
-		pending, pendingBytes = nil, 0
-	}
-	err := l.snapshot.read(func(reader names.Reader) error {
-		return names.ExportRows(reader, func(row *schema.Row) error {
-			if pendingBytes+row.SizeVT() > loadBytes {
-				startLoad()
-			}
-			pending, pendingBytes = append(pending, row), pendingBytes+row.SizeVT()
-			return groupCtx.Err()
-		})
+		return groupCtx.Err()
 	})
-	startLoad()
 	if err = cmp.Or(group.Wait(), err); err == nil {
-		_, err = l.loadRows(ctx, nil, true)
+		_, err = l.loadRows(ctx, &schema.LoadRows{IsLast: true})
 	}
 	return err
 }

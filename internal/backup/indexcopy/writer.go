@@ -1,6 +1,7 @@
 package indexcopy
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -18,11 +19,14 @@ var ifAbsent = &schema.Condition{IfNoneMatch: "*"}
 type ObjectWriter struct {
 	index    *Index
 	files    *content.Store
-	openFile func(context.Context, fileid.ID) (io.Reader, error)
+	openFile FileOpener
 }
 
+// FileOpener returns the content of a file of the backup. After a success, the caller calls release.
+type FileOpener func(context.Context, fileid.ID) (_ io.Reader, release func(), _ error)
+
 // NewObjectWriter returns a writer that gets the content of the objects' files from openFile.
-func (i *Index) NewObjectWriter(openFile func(context.Context, fileid.ID) (io.Reader, error)) *ObjectWriter {
+func (i *Index) NewObjectWriter(openFile FileOpener) *ObjectWriter {
 	return &ObjectWriter{i, content.NewStore(i.cluster.WithCollection(protocol.ObjectCollection), i), openFile}
 }
 
@@ -58,10 +62,11 @@ func (w *ObjectWriter) copyContent(ctx context.Context, saved *schema.Content, n
 		if err != nil {
 			return false, err
 		}
-		body, err := w.openFile(ctx, id)
+		body, release, err := w.openFile(ctx, id)
 		if err != nil {
 			return false, err
 		}
+		defer release()
 		if file, err = w.files.SaveFile(ctx, body); err != nil {
 			return false, err
 		}
@@ -102,4 +107,13 @@ func (w *ObjectWriter) writeParts(ctx context.Context, bucketID uint64, object *
 	}
 	result, err = w.index.apply(ctx, &schema.Operation{Kind: &schema.Operation_CompleteUpload{CompleteUpload: completion}}, schema.Status_PRECONDITION_FAILED)
 	return err == nil && result.Status == schema.Status_OK, err
+}
+
+// ReadBucketConfig returns nil if the index has no bucket with name.
+func (i *Index) ReadBucketConfig(ctx context.Context, name string) (*schema.BucketConfig, error) {
+	result, err := i.query(ctx, &schema.Query{Kind: &schema.Query_GetBucket{GetBucket: &schema.GetBucket{Name: name}}}, schema.Status_NO_SUCH_BUCKET)
+	if err != nil || result.Status != schema.Status_OK {
+		return nil, err
+	}
+	return cmp.Or(result.BucketConfig, new(schema.BucketConfig)), nil
 }

@@ -40,7 +40,7 @@ const (
 
 // The errors of this package, for errors.Is.
 var (
-	// ErrDamaged means that an object is missing, truncated or corrupt. The text says which.
+	// ErrDamaged means that an object is missing, unreadable, truncated or corrupt. The text says which.
 	ErrDamaged  = errors.New("the backup is damaged")
 	ErrWrongKey = errors.New("the encryption key is not the one of this backup")
 	ErrNoBackup = errors.New("the location has no complete backup")
@@ -164,8 +164,24 @@ func (r *Repository) ReadObject(ctx context.Context, object *ObjectRef) ([]byte,
 	return r.decrypt(object.Name, ciphertext, "corrupt")
 }
 
+// getObject fails with ErrDamaged if the target supplies the header after each of two failures of this object, as with a bad sector.
+func (r *Repository) getObject(ctx context.Context, name string) (ciphertext []byte, err error) {
+	isDefinite := func(err error) bool {
+		return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, target.ErrUnavailable) || ctx.Err() != nil
+	}
+	for range 2 {
+		if ciphertext, err = r.target.Get(ctx, name); isDefinite(err) {
+			return ciphertext, err
+		}
+		if _, headerErr := r.target.Get(ctx, headerName); headerErr != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%w: %s is unreadable: %s", ErrDamaged, name, err.Error())
+}
+
 func (r *Repository) fetchObject(ctx context.Context, name string) ([]byte, error) {
-	ciphertext, err := r.target.Get(ctx, name)
+	ciphertext, err := r.getObject(ctx, name)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return ciphertext, err
 	}

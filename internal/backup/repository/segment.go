@@ -129,6 +129,8 @@ type File struct {
 	image.Header
 	// Content is safe for concurrent use, also after the visit. It returns only authentic bytes.
 	Content *io.SectionReader
+	// isResident is set if the file ends in the chunk that the visit has read.
+	isResident bool
 }
 
 // VisitFiles calls visit with the files of segment that are in keys, in key order. It reads only their chunks.
@@ -146,7 +148,8 @@ func (r *Repository) VisitFiles(ctx context.Context, segment *StoredSegment, key
 		}
 		// A reader of its own keeps the file's first chunk, whatever later files read.
 		content := &chunkReader{ctx: ctx, repository: r, segment: segment, index: chunks.index, chunk: chunks.chunk}
-		if err := visit(File{header, io.NewSectionReader(content, record.Offset+header.Length(), header.Size)}); err != nil {
+		isResident := (record.Offset+header.Length())/ChunkSize == chunks.index && (record.Offset+record.Length-1)/ChunkSize == chunks.index
+		if err := visit(File{header, io.NewSectionReader(content, record.Offset+header.Length(), header.Size), isResident}); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,8 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -58,9 +60,32 @@ func addPackedFile(files names.FileSet, file uint64) {
 	files.AddFile(fileid.ID{Volume: volume, BaseKey: key})
 }
 
-// resolveIDs returns the files that a delete of ids takes. It ignores the ids of volumes that the backup lacks.
-func (s Source) resolveIDs(ctx context.Context, ids []fileid.ID) (names.FileSet, error) {
-	files, byVolume, needles := names.FileSet{}, map[uint32][]fileid.ID{}, []fileid.Needle(nil)
+// resolvedIDs is what a delete of some ids takes.
+type resolvedIDs struct {
+	files names.FileSet
+	// needles are the imported ids that SeaweedFS or a later import may still supply, so that only a record deletes them.
+	needles []fileid.Needle
+	// damage has, by VolumeSummary.GetRangeID, why the files of some ids are not known.
+	damage map[uint32]error
+}
+
+// recordDamage returns every error but repository.ErrDamaged.
+func (r *resolvedIDs) recordDamage(volume uint32, err error) error {
+	if errors.Is(err, repository.ErrDamaged) {
+		r.damage[volume] = err
+		return nil
+	}
+	return err
+}
+
+func newUnissuedIDError(id string) error {
+	return rpc.Errorf(rpc.InvalidArgument, "the cluster of the backup has never issued the file id %s; is the list truncated?", id)
+}
+
+// resolveIDs ignores the ids of volumes that the backup lacks, unless they are reserved for imports.
+func (s Source) resolveIDs(ctx context.Context, ids []fileid.ID) (*resolvedIDs, error) {
+	resolved := &resolvedIDs{files: names.FileSet{}, damage: map[uint32]error{}}
+	byVolume, needles := map[uint32][]fileid.ID{}, []fileid.Needle(nil)
 	for _, id := range ids {
 		if s.Manifest.Cluster.GetImportSettings().IsReserved(id.Volume) {
 			needles = append(needles, id.Needle())
@@ -69,53 +94,111 @@ func (s Source) resolveIDs(ctx context.Context, ids []fileid.ID) (names.FileSet,
 		}
 	}
 	for volumeID, ids := range byVolume {
-		volume, err := s.Repository.ReadVolume(ctx, s.Manifest.FindVolume(volumeID))
-		if err != nil {
+		if err := resolved.recordDamage(volumeID, s.addFiles(ctx, resolved, volumeID, ids)); err != nil {
 			return nil, err
 		}
-		signer := volume.NewSigner()
-		for _, id := range ids {
-			if !signer.Verify(id) {
-				return nil, rpc.Errorf(rpc.InvalidArgument, "the cluster of the backup has never issued the file id %s; is the list truncated?", id)
-			}
-			files.AddFile(id)
-		}
 	}
-	chunks, err := s.addNeedles(ctx, files, needles)
+	chunks, err := s.addNeedles(ctx, resolved, needles)
 	if err == nil {
-		_, err = s.addNeedles(ctx, files, chunks)
+		_, err = s.addNeedles(ctx, resolved, chunks)
 	}
-	return files, err
+	return resolved, err
+}
+
+func (s Source) addFiles(ctx context.Context, resolved *resolvedIDs, volumeID uint32, ids []fileid.ID) error {
+	volume, err := s.Repository.ReadVolume(ctx, s.Manifest.FindVolume(volumeID))
+	if err != nil {
+		return err
+	}
+	signer := volume.NewSigner()
+	for _, id := range ids {
+		if !signer.Verify(id) {
+			return newUnissuedIDError(id.String())
+		}
+		resolved.files.AddFile(id)
+	}
+	return nil
 }
 
 // addNeedles adds the files of imported ids, and returns the ids of their chunks.
-func (s Source) addNeedles(ctx context.Context, files names.FileSet, needles []fileid.Needle) (chunks []fileid.Needle, _ error) {
-	bySource := map[uint32]map[fileid.Needle]bool{}
+func (s Source) addNeedles(ctx context.Context, resolved *resolvedIDs, needles []fileid.Needle) (chunks []fileid.Needle, _ error) {
+	bySource := map[uint32][]fileid.Needle{}
 	for _, needle := range needles {
-		if bySource[needle.Volume] == nil {
-			bySource[needle.Volume] = map[fileid.Needle]bool{}
-		}
-		bySource[needle.Volume][needle] = true
+		bySource[needle.Volume] = append(bySource[needle.Volume], needle)
 	}
 	parts := s.indexMaps()
-	for source, isListed := range bySource {
-		entries, err := s.readMap(ctx, parts[source])
-		if err != nil {
+	for source, needles := range bySource {
+		sourceChunks, isFinal, err := s.addMappedNeedles(ctx, resolved, parts[source], needles)
+		if err := resolved.recordDamage(source, err); err != nil {
 			return nil, err
 		}
-		for _, entry := range entries {
-			if !isListed[fileid.Needle{Volume: source, Key: entry.Key, Cookie: entry.Cookie}] {
-				continue
+		chunks = append(chunks, sourceChunks...)
+		for _, needle := range needles {
+			if !isFinal[needle] && !s.Manifest.Cluster.GetImportSettings().GetIsFinished() {
+				resolved.needles = append(resolved.needles, needle)
 			}
-			for _, file := range entry.ListFiles() {
-				addPackedFile(files, file)
-			}
-			list, err := s.readPackedFile(ctx, entry.ChunkList)
-			if err != nil {
-				return nil, err
-			}
-			chunks = append(chunks, needlemap.DecodeChunkList(list)...)
 		}
 	}
 	return chunks, nil
+}
+
+// addMappedNeedles is addNeedles for the map that part names. isFinal has the needles that the tombstones of their files delete for good.
+func (s Source) addMappedNeedles(
+	ctx context.Context, resolved *resolvedIDs, part *repository.VolumeSummary, needles []fileid.Needle,
+) (chunks []fileid.Needle, isFinal map[fileid.Needle]bool, _ error) {
+	entries, err := s.readMap(ctx, part)
+	if len(entries) == 0 || err != nil {
+		return nil, nil, err
+	}
+	volume, err := s.Repository.ReadVolume(ctx, part)
+	if err != nil {
+		return nil, nil, err
+	}
+	byKey := map[uint64][]needlemap.Entry{}
+	for _, needle := range needles {
+		byKey[needle.Key] = nil
+	}
+	for _, entry := range entries {
+		if _, isListed := byKey[entry.Key]; isListed {
+			byKey[entry.Key] = append(byKey[entry.Key], entry)
+		}
+	}
+	isFinal = map[fileid.Needle]bool{}
+	for _, needle := range needles {
+		candidates := byKey[needle.Key]
+		index := slices.IndexFunc(candidates, func(entry needlemap.Entry) bool { return entry.Cookie == needle.Cookie })
+		if len(candidates) == 0 {
+			continue
+		} else if index < 0 {
+			return nil, nil, newUnissuedIDError(needle.String())
+		}
+		for _, file := range candidates[index].ListFiles() {
+			addPackedFile(resolved.files, file)
+		}
+		list, err := s.readPackedFile(ctx, candidates[index].ChunkList)
+		if err != nil {
+			return nil, nil, err
+		}
+		chunks, isFinal[needle] = append(chunks, needlemap.DecodeChunkList(list)...), volume.Description.Import.GetIsSwitched()
+	}
+	return chunks, isFinal, nil
+}
+
+// readRecordedDeletes returns the needles of a reserved volume that were deleted before their cutover or their import.
+func (s Source) readRecordedDeletes(ctx context.Context, source uint32) (map[fileid.Needle]bool, error) {
+	isRecorded := map[fileid.Needle]bool{}
+	for _, summary := range s.Manifest.Volumes {
+		if summary.ImportSource != source {
+			continue
+		}
+		volume, err := s.Repository.ReadVolume(ctx, summary)
+		if err != nil {
+			return nil, err
+		}
+		state := volume.Description.Import
+		for index, key := range state.GetDeletedKeys() {
+			isRecorded[fileid.Needle{Volume: source, Key: key, Cookie: state.DeletedCookies[index]}] = true
+		}
+	}
+	return isRecorded, nil
 }

@@ -20,6 +20,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/names"
 )
 
+const maxConcurrentRecords = 32
+
 // Source is one generation of a backup.
 type Source struct {
 	Repository *repository.Repository
@@ -46,9 +48,10 @@ type Config struct {
 type restore struct {
 	Config
 	// now is by the new cluster's clocks.
-	now time.Time
-	// excluded has the keys of ExcludedIDs, and objectFiles the files that the restored index names.
-	excluded, objectFiles names.FileSet
+	now      time.Time
+	excluded *resolvedIDs
+	// objectFiles has the files that the backup's last index names. It is nil if that is not known.
+	objectFiles names.FileSet
 	// segmentSlots and uploadSlots have an element for each segment and each upload in progress.
 	segmentSlots, uploadSlots chan struct{}
 	failures                  clusterclient.VolumeFailures
@@ -56,7 +59,7 @@ type restore struct {
 
 // Run restores the volumes of this host. isFinished is false while those of other hosts are still to come. A repetition continues an interrupted Run.
 func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
-	r := &restore{Config: config, objectFiles: names.FileSet{}, segmentSlots: make(chan struct{}, config.SegmentConcurrency), uploadSlots: make(chan struct{}, maxConcurrentUploads)}
+	r := &restore{Config: config, segmentSlots: make(chan struct{}, config.SegmentConcurrency), uploadSlots: make(chan struct{}, maxConcurrentUploads)}
 	cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
 	if err != nil {
 		return false, err
@@ -69,7 +72,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		for volume := range r.excluded {
+		for volume := range r.excluded.files {
 			export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume})
 			if err == nil && export.Description != nil {
 				err = r.deleteExcludedFiles(ctx, export)
@@ -78,6 +81,9 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 				return false, err
 			}
 		}
+		if err := r.recordExcludedNeedles(ctx); err != nil {
+			return false, err
+		}
 		return true, nil
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -85,25 +91,20 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, err
 	}
 	defer index.Close()
-	snapshot, err := indexcopy.OpenSnapshot(ctx, r.Repository, r.Manifest.Index, indexcopy.GetCurrentPoint(r.Manifest.Index))
+	load, err := r.begin(ctx, cluster, index)
 	if err != nil {
 		return false, err
 	}
-	defer snapshot.Close()
-	load, err := r.begin(ctx, cluster, index, snapshot)
+	backupNames, err := r.openNames(ctx)
 	if err != nil {
 		return false, err
 	}
+	defer backupNames.snapshot.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
-	if load != nil && r.Volumes.First == 1 {
-		group.Go(func() error { return load.Finish(groupCtx) })
+	if load != nil && r.Volumes.First == 1 && backupNames.isLoadable {
+		group.Go(func() error { return load.Finish(groupCtx, backupNames.snapshot, backupNames.isSelected) })
 	}
-	group.Go(func() error {
-		if err := snapshot.VisitFiles(groupCtx, func(_ *names.StoredObject, id fileid.ID) { r.objectFiles.AddFile(id) }); err != nil {
-			return err
-		}
-		return r.restoreVolumes(groupCtx)
-	})
+	group.Go(func() error { return r.restoreVolumes(groupCtx) })
 	if err := cmp.Or(group.Wait(), r.failures.Join("are incomplete, and their missing files get 503; run the restore again; --skip-damaged gives up the files that no repetition can restore")); err != nil {
 		return false, err
 	}
@@ -125,11 +126,12 @@ func (r *restore) checkCluster(cluster *protocol.ClusterDescription) error {
 }
 
 // begin returns nil if the backup has no bucket. Its steps that can be refused come first, and the one that a repetition looks for is last.
-func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescription, index *indexcopy.Index, snapshot *indexcopy.Snapshot) (load *indexcopy.Load, err error) {
-	if snapshot != nil && index == nil {
+func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescription, index *indexcopy.Index) (load *indexcopy.Load, err error) {
+	hasNames := indexcopy.GetCurrentPoint(r.Manifest.Index) != nil
+	if hasNames && index == nil {
 		return nil, errors.New("the backup has S3 buckets, so the new cluster needs a name index")
-	} else if snapshot != nil {
-		if load, err = index.BeginLoad(ctx, snapshot, r.Manifest.RunId); err != nil {
+	} else if hasNames {
+		if load, err = index.BeginLoad(ctx, r.Manifest.RunId); err != nil {
 			return nil, err
 		}
 	}
@@ -186,7 +188,7 @@ func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinishe
 		if !isRestored(summary) || isComplete[summary.Volume] {
 			continue
 		}
-		if _, err := r.Repository.ReadVolume(ctx, summary); !r.SkipsDamage || !errors.Is(err, repository.ErrDamaged) {
+		if _, err := r.readVolume(ctx, summary); !r.SkipsDamage || !errors.Is(err, repository.ErrDamaged) {
 			cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
 			return err == nil && cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring, err // Another host may have finished.
 		}
@@ -196,10 +198,32 @@ func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinishe
 			return false, err
 		}
 	}
+	if err := r.recordExcludedNeedles(ctx); err != nil {
+		return false, err
+	}
 	source := r.Manifest.Cluster
 	err := r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
 		Action: protocol.ChangeRestoreRequest_FINISH, ImportSettings: source.GetImportSettings(), NextVolume: source.GetNextVolume(),
 		SkippedVolumes: slices.DeleteFunc(slices.Clone(source.GetSkippedVolumes()), func(ids *protocol.VolumeIDRange) bool { return ids.Last >= source.NextVolume }),
 	})
 	return err == nil, err
+}
+
+// recordExcludedNeedles follows the restore of all import volumes, whose state a record would otherwise replace.
+// It precedes the end of the restore, from which on the cluster forwards reads to SeaweedFS.
+func (r *restore) recordExcludedNeedles(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRecords)
+	for _, needle := range r.excluded.needles {
+		group.Go(func() error {
+			_, err := clusterclient.Call(ctx, r.Cluster, protocol.ChangeImport, &protocol.ChangeImportRequest{
+				Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie, BypassesMap: true,
+			})
+			if err != nil {
+				return fmt.Errorf("record the delete of the excluded id %s: %w", needle, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }

@@ -69,8 +69,13 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 			return fmt.Errorf("the backup has no collection %q", name)
 		}
 	}
-	if u.listed, err = u.resolveIDs(ctx, u.IDs); err != nil {
+	resolved, err := u.resolveIDs(ctx, u.IDs)
+	if err != nil {
 		return err
+	}
+	u.listed = resolved.files
+	for volume, damage := range resolved.damage {
+		u.failures.Add(volume, damage)
 	}
 	for _, id := range u.IDs {
 		u.spellings[protocol.PackFile(id.Volume, id.Key())] = id.String()
@@ -137,10 +142,11 @@ func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.Volum
 				var uploads errgroup.Group
 				uploads.SetLimit(maxConcurrentUploads/u.SegmentConcurrency + 1)
 				err := u.Repository.VisitFiles(ctx, segment, keys, func(file repository.File) error {
-					if oldID, found := oldIDs[file.Key]; found {
-						uploads.Go(func() error { return u.saveFile(ctx, volume.Description, oldID, file) })
+					oldID, found := oldIDs[file.Key]
+					if !found {
+						return ctx.Err()
 					}
-					return ctx.Err()
+					return startUpload(ctx, file, uploads.Go, func(file repository.File) error { return u.saveFile(ctx, volume.Description, oldID, file) })
 				})
 				return recordDamage(&u.failures, summary.Volume, cmp.Or(uploads.Wait(), err))
 			})
@@ -149,7 +155,7 @@ func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.Volum
 	return group.Wait()
 }
 
-// listOldIDs returns the ids of keys. Maps and superseded files of an import have none.
+// listOldIDs returns the ids of keys. Maps and superseded files of an import have none, nor have the files whose delete the backup has recorded.
 func (u *undelete) listOldIDs(ctx context.Context, volume *repository.Volume, keys bitmap.Bitmap) (map[uint32]string, error) {
 	ids, description := map[uint32]string{}, volume.Description
 	if description.Import == nil {
@@ -159,10 +165,16 @@ func (u *undelete) listOldIDs(ctx context.Context, volume *repository.Volume, ke
 		}
 		return ids, nil
 	}
-	entries, err := u.readMap(ctx, u.mapParts[description.Import.Source])
+	source := description.Import.Source
+	isRecorded, err := u.readRecordedDeletes(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := u.readMap(ctx, u.mapParts[source])
 	for _, entry := range entries {
-		if part, key := protocol.UnpackFile(entry.File); part == description.Id {
-			ids[key] = fileid.Needle{Volume: description.Import.Source, Key: entry.Key, Cookie: entry.Cookie}.String()
+		needle := fileid.Needle{Volume: source, Key: entry.Key, Cookie: entry.Cookie}
+		if part, key := protocol.UnpackFile(entry.File); part == description.Id && !isRecorded[needle] {
+			ids[key] = needle.String()
 		}
 	}
 	return ids, err

@@ -31,6 +31,10 @@ type objectUndelete struct {
 	state  *schema.State
 	// bucketIDs has the running index's ids by name.
 	bucketIDs map[string]uint64
+	// rules has the running index's lifecycle rules by bucket name, or those of the newest point with a bucket that it lacks.
+	rules map[string][]*schema.LifecycleRule
+	// unsavedNames has the objects whose newest version was not saved. An earlier version must not take such a name.
+	unsavedNames sync.Map
 
 	mutex   sync.Mutex
 	volumes map[uint32]*repository.Volume
@@ -46,15 +50,23 @@ func (u *undelete) undeleteObjects(ctx context.Context) error {
 		return cmp.Or(err, errors.New("the cluster has no name index"))
 	}
 	defer index.Close()
-	o := &objectUndelete{undelete: u, bucketIDs: map[string]uint64{}, volumes: map[uint32]*repository.Volume{}}
+	o := &objectUndelete{undelete: u, bucketIDs: map[string]uint64{}, rules: map[string][]*schema.LifecycleRule{}, volumes: map[uint32]*repository.Volume{}}
 	o.writer = index.NewObjectWriter(o.openFile)
 	if o.state, err = index.ReadState(ctx); err != nil {
 		return err
 	}
+	for _, name := range u.Buckets {
+		config, err := index.ReadBucketConfig(ctx, name)
+		if err != nil {
+			return err
+		} else if config != nil {
+			o.rules[name] = config.LifecycleRules
+		}
+	}
 	for _, point := range slices.Backward(u.Manifest.Index.GetPoints()) {
 		if point.SupersededTimeMs == 0 || point.SupersededTimeMs >= u.Since.UnixMilli() {
 			if err := o.undeletePoint(ctx, point); err != nil {
-				return err
+				return recordDamage(&o.failures, 0, err) // An earlier point may have overwritten versions.
 			}
 		}
 	}
@@ -69,14 +81,21 @@ func (u *undelete) undeleteObjects(ctx context.Context) error {
 func (o *objectUndelete) undeletePoint(ctx context.Context, point *repository.IndexPoint) error {
 	snapshot, err := indexcopy.OpenSnapshot(ctx, o.Repository, o.Manifest.Index, point)
 	if err != nil {
-		return recordDamage(&o.failures, 0, err)
+		return err
 	}
 	defer snapshot.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(o.SegmentConcurrency)
 	err = snapshot.VisitObjects(func(name string) bool { return slices.Contains(o.Buckets, name) }, o.Prefix, func(object *names.StoredObject) (err error) {
-		expireTimeMs, _ := names.FindExpiry(object.Config.GetLifecycleRules(), o.state.Settings.GetLifecycleDayMs(), object.Name, object.Object)
+		if _, isUnsaved := o.unsavedNames.Load(formatObjectPath(object)); isUnsaved {
+			return nil
+		}
+		if _, isKnown := o.rules[object.Bucket.Name]; !isKnown {
+			o.rules[object.Bucket.Name] = object.Config.GetLifecycleRules()
+		}
+		expireTimeMs, _ := names.FindExpiry(o.rules[object.Bucket.Name], o.state.Settings.GetLifecycleDayMs(), object.Name, object.Object)
 		if expireTimeMs != 0 && expireTimeMs <= o.cluster.EarliestTimeMs {
+			o.unsavedNames.Store(formatObjectPath(object), nil)
 			return nil
 		}
 		bucketID := o.bucketIDs[object.Bucket.Name]
@@ -92,13 +111,20 @@ func (o *objectUndelete) undeletePoint(ctx context.Context, point *repository.In
 	return cmp.Or(group.Wait(), err)
 }
 
+func formatObjectPath(object *names.StoredObject) string {
+	return object.Bucket.Name + "/" + object.Name
+}
+
 func (o *objectUndelete) saveObject(ctx context.Context, bucketID uint64, object *names.StoredObject) error {
 	isWritten, err := o.writer.WriteObject(ctx, bucketID, object)
+	if err != nil {
+		o.unsavedNames.Store(formatObjectPath(object), nil)
+	}
 	switch {
 	case errors.Is(err, errFileErased):
 		return nil // Its retention has ended.
 	case err != nil:
-		return recordDamage(&o.failures, 0, fmt.Errorf("save %q again: %w", object.Bucket.Name+"/"+object.Name, err))
+		return recordDamage(&o.failures, 0, fmt.Errorf("save %q again: %w", formatObjectPath(object), err))
 	case !isWritten:
 		return nil
 	}
@@ -118,23 +144,24 @@ func (o *objectUndelete) loadVolume(ctx context.Context, summary *repository.Vol
 	return o.volumes[summary.Volume], err
 }
 
-func (o *objectUndelete) openFile(ctx context.Context, id fileid.ID) (content io.Reader, _ error) {
+func (o *objectUndelete) openFile(ctx context.Context, id fileid.ID) (content io.Reader, release func(), _ error) {
 	summary := o.Manifest.FindVolume(id.Volume)
 	if summary == nil {
-		return nil, errFileErased
+		return nil, nil, errFileErased
 	}
 	volume, err := o.loadVolume(ctx, summary)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, segment := range volume.Segments {
 		if segment.Manifest.Keys().Contains(id.Key()) && volume.NewSigner().Verify(id) {
-			err := o.Repository.VisitFiles(ctx, segment, bitmap.New([]uint32{id.Key()}), func(file repository.File) error {
+			err := o.Repository.VisitFiles(ctx, segment, bitmap.New([]uint32{id.Key()}), func(file repository.File) (err error) {
+				file, release, err = file.Prefetch()
 				content = file.Content
-				return nil
+				return err
 			})
-			return content, err
+			return content, release, err
 		}
 	}
-	return nil, errFileErased
+	return nil, nil, errFileErased
 }

@@ -34,6 +34,20 @@ func startInSlot(ctx context.Context, group *errgroup.Group, slots chan struct{}
 	}
 }
 
+// startUpload passes the upload of the prefetched file to start. It runs that of a spooled file itself, so each segment has at most one.
+func startUpload(ctx context.Context, file repository.File, start func(task func() error), upload func(repository.File) error) error {
+	file, release, err := file.Prefetch()
+	if err != nil {
+		return err
+	}
+	if file.Size > repository.ChunkSize {
+		defer release()
+		return upload(file)
+	}
+	start(func() error { return upload(file) })
+	return ctx.Err()
+}
+
 // uploadFiles saves the files with keys under their ids. It continues after a damaged segment.
 func (r *restore) uploadFiles(ctx context.Context, volume *repository.Volume, keys bitmap.Bitmap) error {
 	var mutex sync.Mutex
@@ -70,8 +84,8 @@ func (r *restore) uploadSegment(ctx context.Context, volume *repository.Volume, 
 			tokenEndKey = file.Key + fileid.MaxBatchCount
 		}
 		token := token
-		startInSlot(ctx, &uploads, r.uploadSlots, func() error { return r.uploadFile(ctx, id, token, file) })
-		return ctx.Err()
+		return startUpload(ctx, file, func(task func() error) { startInSlot(ctx, &uploads, r.uploadSlots, task) },
+			func(file repository.File) error { return r.uploadFile(ctx, id, token, file) })
 	})
 	return cmp.Or(uploads.Wait(), err)
 }

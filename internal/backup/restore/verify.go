@@ -97,11 +97,15 @@ func (v *verification) verifyIndex(ctx context.Context, hasAllFiles bool) error 
 		}
 	}
 	snapshot, err := indexcopy.OpenSnapshot(ctx, v.Repository, saved, indexcopy.GetCurrentPoint(saved))
-	if err != nil || !hasAllFiles {
-		snapshot.Close()
+	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
+	if err := snapshot.CheckLoad(); err != nil {
+		return fmt.Errorf("a restore could not load the name index: %w", err)
+	} else if !hasAllFiles {
+		return nil
+	}
 	var firstName string
 	lostCount := 0
 	err = snapshot.VisitFiles(ctx, func(object *names.StoredObject, id fileid.ID) {

@@ -85,8 +85,16 @@ func (r *restore) skipDamage(volume uint32, err error) error {
 	return err
 }
 
+// readVolume also fails if the volume may have excluded files whose keys are not known.
+func (r *restore) readVolume(ctx context.Context, summary *repository.VolumeSummary) (*repository.Volume, error) {
+	if damage := r.excluded.damage[summary.GetRangeID()]; damage != nil && !summary.IsArchive {
+		return nil, damage
+	}
+	return r.Repository.ReadVolume(ctx, summary)
+}
+
 func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeSummary) error {
-	volume, err := r.Repository.ReadVolume(ctx, summary)
+	volume, err := r.readVolume(ctx, summary)
 	if err != nil {
 		return err
 	}
@@ -111,7 +119,7 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 		if err := r.deleteExcludedFiles(ctx, export); err != nil {
 			return err
 		}
-		missingTombstones = missingTombstones.Subtract(r.excluded[summary.Volume])
+		missingTombstones = missingTombstones.Subtract(r.excluded.files[summary.Volume])
 	}
 	if err := r.recordTombstones(ctx, summary.Volume, missingTombstones); err != nil {
 		return err
@@ -128,7 +136,7 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 // deleteExcludedFiles is for a volume that an earlier run has created, which may have excluded fewer files.
 func (r *restore) deleteExcludedFiles(ctx context.Context, export *protocol.VolumeExport) error {
 	description := export.Description
-	keys := r.excluded[description.Id].Subtract(export.Deleted)
+	keys := r.excluded.files[description.Id].Subtract(export.Deleted)
 	if description.Import != nil || description.Class.GetCollection() == protocol.ObjectCollection {
 		return r.recordTombstones(ctx, description.Id, keys)
 	}
@@ -174,8 +182,8 @@ func (r *restore) createVolume(ctx context.Context, summary *repository.VolumeSu
 // listTombstones adds to those of the backup the files that are excluded, have expired, or belong to no object.
 func (r *restore) listTombstones(volume *repository.Volume, stored bitmap.Bitmap) bitmap.Bitmap {
 	description, tombstones := volume.Description, slices.Clone(volume.Tombstones)
-	tombstones.AddAll(r.excluded[description.Id])
-	if description.Class.GetCollection() == protocol.ObjectCollection {
+	tombstones.AddAll(r.excluded.files[description.Id])
+	if description.Class.GetCollection() == protocol.ObjectCollection && r.objectFiles != nil {
 		tombstones.AddAll(stored.Subtract(r.objectFiles[description.Id]))
 	}
 	for key := range stored.Keys() {

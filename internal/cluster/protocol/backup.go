@@ -29,6 +29,9 @@ func (x *BackupRecord) MayLackTargets() bool {
 // Contains reports whether the range has id.
 func (x *VolumeIDRange) Contains(id uint32) bool { return x.GetFirst() <= id && id <= x.GetLast() }
 
+// RestoreTokenPrefix starts the token of a restore's upload, also in a cluster without credentials. From cluster version 5 on.
+const RestoreTokenPrefix = "restore-"
+
 // IsBeingRestored reports whether a restore still uploads files to the volume. A rebuild, which also sets MayLackFiles, seals every volume.
 func (x *Volume) IsBeingRestored() bool {
 	return x.GetMayLackFiles() && x.GetState() == VolumeState_VOLUME_STATE_DRAINING

@@ -3,6 +3,7 @@ package names
 import (
 	"bytes"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -58,8 +59,9 @@ func VisitObjects(reader Reader, isSelected func(bucketName string) bool, prefix
 	return s.err
 }
 
-// ExportRows calls visit with the rows of all objects, and then with those of the buckets. They are the input of LoadRows.
-func ExportRows(reader Reader, visit func(*schema.Row) error) (err error) {
+// ExportRows calls visit with the rows of the objects for which isSelected holds, and then with those of the buckets. They are the input of LoadRows.
+// A configuration comes in one row for each of its lists, since only each of those is known to fit in an operation.
+func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*schema.Row) error) (err error) {
 	export := func(key []byte, row message) {
 		if err == nil {
 			exported := &schema.Row{Key: key}
@@ -69,6 +71,9 @@ func ExportRows(reader Reader, visit func(*schema.Row) error) (err error) {
 		}
 	}
 	if err := VisitObjects(reader, func(string) bool { return true }, "", func(object *StoredObject) error {
+		if !isSelected(object) {
+			return nil
+		}
 		for _, part := range object.Parts {
 			export(makePartKey(object.UploadId, part.Number), part)
 		}
@@ -81,7 +86,19 @@ func ExportRows(reader Reader, visit func(*schema.Row) error) (err error) {
 		return err
 	}
 	s := newSnapshot(reader)
-	for _, table := range []byte{bucketTable, bucketConfigTable, bucketNameTable} {
+	for row := range s.scanPrefix([]byte{bucketConfigTable}, nil) {
+		config := new(schema.BucketConfig)
+		s.decodeRow(row.key, row.value, config)
+		for _, list := range []*schema.BucketConfig{{CorsRules: config.CorsRules}, {LifecycleRules: config.LifecycleRules}, {Tags: config.Tags}} {
+			if list.SizeVT() > 0 {
+				export(bytes.Clone(row.key), list)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, table := range []byte{bucketTable, bucketNameTable} {
 		for row := range s.scanPrefix([]byte{table}, nil) {
 			if err := visit(&schema.Row{Key: bytes.Clone(row.key), Value: bytes.Clone(row.value)}); err != nil {
 				return err
@@ -132,9 +149,34 @@ func (t *transaction) loadRows(operation *schema.LoadRows) schema.Status {
 	if state.LoadId != operation.LoadId {
 		state.LoadId, state.HistoryId, state.LastId = operation.LoadId, state.TimeMs, max(state.LastId, operation.LastId)+restoreIDGap
 	}
+	isVersion5 := state.ClusterVersion >= uint32(version.Cluster5)
+	if isVersion5 { // The first operation precedes the download of the backup's state.
+		state.LastId = max(state.LastId, operation.LastId+restoreIDGap)
+	}
 	for _, row := range operation.Rows {
-		t.writeValue(bytes.Clone(row.Key), append([]byte{}, row.Value...))
+		if isVersion5 && row.Key[0] == bucketConfigTable {
+			t.loadConfigLists(row)
+		} else {
+			t.writeValue(bytes.Clone(row.Key), append([]byte{}, row.Value...))
+		}
 	}
 	state.IsLoading = !operation.IsLast
 	return schema.Status_OK
+}
+
+// loadConfigLists replaces the lists that row has, and keeps the others.
+func (t *transaction) loadConfigLists(row *schema.Row) {
+	config, loaded := new(schema.BucketConfig), new(schema.BucketConfig)
+	t.readRow(row.Key, config)
+	t.decodeRow(row.Key, row.Value, loaded)
+	if len(loaded.CorsRules) > 0 {
+		config.CorsRules = loaded.CorsRules
+	}
+	if len(loaded.LifecycleRules) > 0 {
+		config.LifecycleRules = loaded.LifecycleRules
+	}
+	if len(loaded.Tags) > 0 {
+		config.Tags = loaded.Tags
+	}
+	t.writeRow(bytes.Clone(row.Key), config)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func exportRows(t *testing.T, reader names.Reader) (rows []*schema.Row) {
-	require.NoError(t, names.ExportRows(reader, func(row *schema.Row) error {
+	require.NoError(t, names.ExportRows(reader, func(*names.StoredObject) bool { return true }, func(row *schema.Row) error {
 		rows = append(rows, row)
 		return nil
 	}))

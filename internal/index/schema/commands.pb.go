@@ -2594,7 +2594,8 @@ func (x *ReleaseHold) GetId() uint64 {
 type LoadRows struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	LoadId uint64                 `protobuf:"fixed64,1,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
-	// State.last_id of the backup.
+	// State.last_id of the backup. From cluster version 5 on, any operation of the load may have it, and the row of a
+	// bucket's configuration replaces only the lists that it has.
 	LastId        uint64 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	IsLast        bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/imports"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -184,6 +185,9 @@ func (s *Server) serveIssueRestoreToken(ctx context.Context, request *protocol.I
 		return nil, rpc.Errorf(rpc.Sealed, "volume %d is not being restored", request.Volume)
 	}
 	token := s.environment.Auth.IssueBatchToken(request.Volume, request.FirstKey, fileid.MaxBatchCount, time.Now().Add(imports.TokenLifetime))
+	if s.state.ClusterVersion() >= version.Cluster5 {
+		token = protocol.RestoreTokenPrefix + token
+	}
 	return &protocol.IssueUploadTokenResponse{Token: token}, nil
 }
 

@@ -3,12 +3,14 @@ package volumeserver
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -35,6 +37,7 @@ func (s *Server) resolveForWrite(ctx context.Context, id fileid.ID) (*replica.Re
 
 // admitUpload checks all that does not depend on the content. It does not block if the manager has the volume.
 func (s *Server) admitUpload(ctx context.Context, id fileid.ID, token string) (*replica.Replica, error) {
+	token, isRestore := strings.CutPrefix(token, protocol.RestoreTokenPrefix)
 	if err := s.auth.VerifyUploadToken(token, id.Volume, id.BaseKey); err != nil {
 		return nil, err
 	}
@@ -42,6 +45,9 @@ func (s *Server) admitUpload(ctx context.Context, id fileid.ID, token string) (*
 	if errors.Is(err, replica.ErrDropped) {
 		// A drop keeps no tombstones, so the id is not known to be deleted.
 		return nil, rpc.Errorf(rpc.Sealed, "%v: %s", err, rpc.SealedMarker)
+	}
+	if err == nil && !isRestore && local.AdmitsOnlyRestore() {
+		return nil, rpc.Errorf(rpc.Unavailable, "volume %d: %s", id.Volume, protocol.RestoreMarker)
 	}
 	return local, err
 }

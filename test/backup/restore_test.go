@@ -1,0 +1,274 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/capture"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/backup/restore"
+	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func (s *site) backUpTo(objects *targettest.Memory) restore.Source {
+	config := s.newBackupConfig(objects)
+	config.Retention = time.Hour
+	_, err := capture.Run(s.t.Context(), config)
+	require.NoError(s.t, err)
+	source, err := openSource(s.t.Context(), objects)
+	require.NoError(s.t, err)
+	return source
+}
+
+func (s *site) restoreFrom(source restore.Source, skipsDamage bool, excluded ...*savedFile) error {
+	config := restore.Config{Source: source, Cluster: s.store, Volumes: allVolumes, SkipsDamage: skipsDamage, OnSkip: func(uint32, error) {}}
+	for _, file := range excluded {
+		id, err := fileid.ParseAny(file.ID)
+		require.NoError(s.t, err)
+		config.ExcludedIDs, file.isDeleted = append(config.ExcludedIDs, id), true
+	}
+	isFinished, err := restore.Run(s.t.Context(), config)
+	require.Equal(s.t, err == nil, isFinished, "%v", err)
+	return err
+}
+
+func (s *site) undeleteBucket(source restore.Source, bucket string) error {
+	return restore.Undelete(s.t.Context(), restore.UndeleteConfig{
+		Source: source, Cluster: s.store, Buckets: []string{bucket}, OnObject: func(string, string) error { return nil },
+	})
+}
+
+// failReads makes the objects whose names start with prefix unreadable, as a bad sector does.
+func failReads(objects *targettest.Memory, prefix string) {
+	objects.CheckOperation = func(operation, name string) error {
+		if operation == "get" && strings.HasPrefix(name, prefix) {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+func getVolume(t *testing.T, file *savedFile) uint32 {
+	id, err := fileid.ParseAny(file.ID)
+	require.NoError(t, err)
+	return id.Volume
+}
+
+func TestDamagedIndexCostsOnlyTheNamesOfItsBackup(t *testing.T) {
+	t.Parallel()
+	s, objects, saved := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil), savedObjects{}
+	files, s3 := saveFiles(t, s.store, 5, 1000), s.connectToS3(s)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s3.putObject(saved, "/photos/kept", 1000)
+	s.backUpTo(objects)
+	s3.putObject(savedObjects{}, "/photos/later", 1000)
+	source := s.backUpTo(objects)
+	failReads(objects, "data/0000000002/0000000000/")
+
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	require.ErrorIs(t, restored.restoreFrom(source, false), repository.ErrDamaged)
+	restored.requireFiles(files)
+	restored.connectToS3(restored).requireStatus(http.StatusServiceUnavailable, http.MethodGet, "/photos/kept", nil)
+	require.NoError(t, restored.restoreFrom(source, true))
+	saved["/photos/later"] = nil
+	restored.connectToS3(restored).requireObjects(saved)
+}
+
+func TestExcludedIDOfAnUnreadableVolumeCostsOnlyThatVolume(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)
+	s.RunCommand("admin", "collection", "create", "avatars")
+	files, avatar := saveFiles(t, s.store, 5, 1000), saveFiles(t, s.store.WithCollection("avatars"), 1, 1000)[0]
+	source := s.backUpTo(objects)
+	failReads(objects, source.Manifest.FindVolume(getVolume(t, avatar)).Record.Name)
+	require.ErrorContains(t, restore.Verify(t.Context(), source, allVolumes), fmt.Sprintf("the volumes %d are damaged", getVolume(t, avatar)))
+
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.ErrorIs(t, restored.restoreFrom(source, false, avatar), repository.ErrDamaged)
+	restored.requireFiles(files)
+	require.NoError(t, restored.restoreFrom(source, true, avatar))
+	restored.requireFiles(append(files, avatar))
+}
+
+func TestFailingTargetIsNoDamage(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)
+	saveFiles(t, s.store, 1, 1000)
+	source := s.backUpTo(objects)
+	failReads(objects, "")
+	err := restore.Verify(t.Context(), source, allVolumes)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, repository.ErrDamaged)
+}
+
+func TestRestoreLoadsEveryListOfALargeBucketConfiguration(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil)
+	var lifecycleRules, origins strings.Builder
+	for index := range 900 {
+		fmt.Fprintf(&lifecycleRules, "<Rule><ID>%080d</ID><Status>Enabled</Status><Filter><Prefix>%090d/</Prefix></Filter><Expiration><Days>30</Days></Expiration></Rule>", index, index)
+		fmt.Fprintf(&origins, "<AllowedOrigin>https://%060d.%060d.example</AllowedOrigin>", index, index)
+	}
+	s3 := s.connectToS3(s)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos?lifecycle=", []byte("<LifecycleConfiguration>"+lifecycleRules.String()+"</LifecycleConfiguration>"))
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos?cors=", []byte("<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod>"+origins.String()+"</CORSRule></CORSConfiguration>"))
+
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(s.backUpTo(objects), false))
+	for _, target := range []string{"/photos?lifecycle=", "/photos?cors="} {
+		expected := s3.requireStatus(http.StatusOK, http.MethodGet, target, nil).Body
+		require.True(t, slices.Equal(expected, restored.connectToS3(restored).requireStatus(http.StatusOK, http.MethodGet, target, nil).Body), target)
+	}
+}
+
+func TestPendingNamesAndIDsGet503DuringARestore(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil)
+	file := saveFiles(t, s.store, 1, 1000)[0]
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	source, restored := s.backUpTo(objects), startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	var bucketStatus, uploadStatus atomic.Int64
+	objects.CheckOperation = func(_, name string) error {
+		if strings.Contains(name, "/0000000000/") && bucketStatus.Load() == 0 {
+			response, err := restored.connectToS3(restored).SendRequest(t.Context(), http.MethodGet, "/photos/cat.jpg", nil)
+			if err != nil {
+				return err
+			}
+			bucketStatus.Store(int64(response.Status))
+		} else if strings.HasSuffix(name, ".0") {
+			status, _ := cluster.SendRequest(http.MethodPut, restored.VolumeServers[0].URL("/"+file.ID), nil, "other content")
+			uploadStatus.Store(int64(status))
+		}
+		return nil
+	}
+	require.NoError(t, restored.restoreFrom(source, false))
+	require.EqualValues(t, http.StatusServiceUnavailable, bucketStatus.Load())
+	require.EqualValues(t, http.StatusServiceUnavailable, uploadStatus.Load())
+	restored.requireFiles([]*savedFile{file})
+}
+
+// A replica refuses an upload that stalls for 30 s, which a chunk can take on a slow link.
+func TestPrefetchedFileNeedsNoTarget(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{VolumeSize: "64MiB"}), targettest.NewMemory(nil)
+	saved := saveFiles(t, s.store, 1, repository.ChunkSize+1000)[0]
+	source, restored := s.backUpTo(objects), startSite(t, cluster.Options{}, restoreFlag)
+	var isUploadStarted atomic.Bool
+	objects.CheckOperation = func(_, name string) error {
+		if strings.HasSuffix(name, ".1") {
+			time.Sleep(time.Second)
+			isUploadStarted.Store(slices.ContainsFunc(restored.VolumeServers, func(server *cluster.Node) bool {
+				return server.HasContent(string(generateContent(saved.seed, 100)))
+			}))
+		}
+		return nil
+	}
+	require.NoError(t, restored.restoreFrom(source, false))
+	require.False(t, isUploadStarted.Load())
+	restored.requireFiles([]*savedFile{saved})
+}
+
+func TestExcludedIDsStayDeletedThroughALaterImport(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}, "--first-volume-id=1000"), targettest.NewMemory(nil)
+	source, restored := s.backUpTo(objects), startSite(t, cluster.Options{}, restoreFlag)
+	excluded := fileid.Needle{Volume: 7, Key: 1, Cookie: 5}
+	require.NoError(t, restored.restoreFrom(source, false, &savedFile{FileInfo: client.FileInfo{ID: excluded.String()}}))
+	restored.importNeedles(true, excluded)
+	_, err := restored.store.Stat(t.Context(), excluded.String())
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func (s *site) importNeedles(switches bool, needles ...fileid.Needle) {
+	ctx := s.t.Context()
+	session, err := importclient.New(s.store).Open(ctx, needles[0].Volume, importclient.Options{Owner: "test"})
+	require.NoError(s.t, err)
+	for _, needle := range needles {
+		content := io.NewSectionReader(strings.NewReader("old"), 0, 3)
+		_, err := session.Save(ctx, needle.Key, needle.Cookie, importclient.Stamp{}, content, importclient.Attributes{}, func(client.FileInfo) error { return nil })
+		require.NoError(s.t, err)
+	}
+	require.NoError(s.t, errors.Join(session.Commit(ctx, importclient.CommitOptions{Switch: switches}), session.Close()))
+}
+
+func TestDeletedSinceSkipsRecordedDeletes(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}, "--first-volume-id=1000"), targettest.NewMemory(nil)
+	recorded, later := fileid.Needle{Volume: 7, Key: 1, Cookie: 5}, fileid.Needle{Volume: 7, Key: 2, Cookie: 6}
+	s.importNeedles(false, recorded, later)
+	require.NoError(t, s.store.Delete(t.Context(), recorded.String()))
+	source := s.backUpTo(objects)
+	// The pass of the cutover turns the record into a tombstone.
+	s.importNeedles(true, fileid.Needle{Volume: 7, Key: 3, Cookie: 7})
+	require.NoError(t, s.store.Delete(t.Context(), later.String()))
+	var savedIDs []string
+	require.NoError(t, restore.Undelete(t.Context(), restore.UndeleteConfig{
+		Source: source, Cluster: s.store, Collections: []string{""}, Since: time.Now(),
+		OnFile: func(oldID, _ string) error {
+			savedIDs = append(savedIDs, oldID)
+			return nil
+		},
+	}))
+	require.Equal(t, []string{later.String()}, savedIDs)
+}
+
+func TestDeletedSinceSavesNoOverwrittenVersion(t *testing.T) {
+	t.Parallel()
+	s, objects, saved := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil), savedObjects{}
+	s3 := s.connectToS3(s)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s3.putObject(saved, "/photos/cat.jpg", 1000)
+	s.backUpTo(objects)
+	s3.putObject(saved, "/photos/cat.jpg", 2000)
+	source := s.backUpTo(objects)
+	s3.deleteObject(savedObjects{}, "/photos/cat.jpg")
+	objects.CheckOperation = func(_, name string) error {
+		if strings.HasPrefix(name, "data/0000000002/") && strings.HasSuffix(name, ".0") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.ErrorIs(t, s.undeleteBucket(source, "photos"), repository.ErrDamaged)
+	s3.requireStatus(http.StatusNotFound, http.MethodGet, "/photos/cat.jpg", nil)
+	objects.CheckOperation = nil
+	require.NoError(t, s.undeleteBucket(source, "photos"))
+	s3.requireObjects(saved, "Last-Modified")
+}
+
+func TestDeletedSinceAppliesTheCurrentLifecycleRules(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil)
+	s3 := s.connectToS3(s)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s3.putObject(savedObjects{}, "/photos/kept", 1000)
+	s3.putObject(savedObjects{}, "/photos/expired", 1000)
+	source := s.backUpTo(objects)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos?lifecycle=", []byte("<LifecycleConfiguration><Rule><Status>Enabled</Status>"+
+		"<Filter><Prefix>expired</Prefix></Filter><Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>"))
+	s3.deleteObject(savedObjects{}, "/photos/kept")
+	s3.deleteObject(savedObjects{}, "/photos/expired")
+	var savedNames []string
+	require.NoError(t, restore.Undelete(t.Context(), restore.UndeleteConfig{
+		Source: source, Cluster: s.store, Buckets: []string{"photos"},
+		OnObject: func(_, name string) error {
+			savedNames = append(savedNames, name)
+			return nil
+		},
+	}))
+	require.Equal(t, []string{"kept"}, savedNames)
+}
