@@ -189,7 +189,7 @@ func TestExcludedIDsStayDeletedThroughALaterImport(t *testing.T) {
 	source, restored := s.backUpTo(objects), startSite(t, cluster.Options{}, restoreFlag)
 	excluded := fileid.Needle{Volume: 7, Key: 1, Cookie: 5}
 	require.NoError(t, restored.restoreFrom(source, false, &savedFile{FileInfo: client.FileInfo{ID: excluded.String()}}))
-	restored.importNeedles(true, excluded)
+	restored.importNeedles(true, fileid.Needle{Volume: 7, Key: 2, Cookie: 6}, excluded)
 	_, err := restored.store.Stat(t.Context(), excluded.String())
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
@@ -201,7 +201,9 @@ func (s *site) importNeedles(switches bool, needles ...fileid.Needle) {
 	for _, needle := range needles {
 		content := io.NewSectionReader(strings.NewReader("old"), 0, 3)
 		_, err := session.Save(ctx, needle.Key, needle.Cookie, importclient.Stamp{}, content, importclient.Attributes{}, func(client.FileInfo) error { return nil })
-		require.NoError(s.t, err)
+		if !errors.Is(err, importclient.ErrDeleted) {
+			require.NoError(s.t, err)
+		}
 	}
 	require.NoError(s.t, errors.Join(session.Commit(ctx, importclient.CommitOptions{Switch: switches}), session.Close()))
 }
@@ -247,7 +249,7 @@ func TestDeletedSinceSavesNoOverwrittenVersion(t *testing.T) {
 	s3.requireStatus(http.StatusNotFound, http.MethodGet, "/photos/cat.jpg", nil)
 	objects.CheckOperation = nil
 	require.NoError(t, s.undeleteBucket(source, "photos"))
-	s3.requireObjects(saved, "Last-Modified")
+	s3.requireObjects(saved)
 }
 
 func TestDeletedSinceAppliesTheCurrentLifecycleRules(t *testing.T) {
