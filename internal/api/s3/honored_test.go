@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/s3client"
 )
 
 // prepareRequest stores /photos/cat, and returns a request for the route that succeeds without further headers.
@@ -30,6 +32,11 @@ func prepareRequest(g *testGateway, key routeKey) (target, body string) {
 		body = formatCORSRules("*")
 	}
 	return target, body
+}
+
+// getETag reads the header as the handler spells it, since the recorder does not canonicalize names.
+func getETag(response *s3client.Response) string {
+	return map[string][]string(response.Header)["ETag"][0]
 }
 
 func TestNoRouteIgnoresAFalseConditionOrDigest(t *testing.T) {
@@ -57,7 +64,7 @@ func TestNoRouteIgnoresAFalseConditionOrDigest(t *testing.T) {
 
 func TestTrueConditionsAndDigestsAreAccepted(t *testing.T) {
 	g := newBackend(t).newGateway()
-	etag := g.expectSuccess("PUT", "/photos/cat", "cat").Header["ETag"][0]
+	etag := getETag(g.expectSuccess("PUT", "/photos/cat", "cat"))
 	g.expectSuccess("GET", "/photos/cat?attributes", "", "x-amz-object-attributes", "ETag", "If-Match", etag)
 	g.expectCode("PreconditionFailed", "GET", "/photos/cat?attributes", "", "x-amz-object-attributes", "ETag", "If-Match", "other")
 	require.Equal(t, http.StatusNotModified, g.expectSuccess("GET", "/photos/cat?attributes", "", "x-amz-object-attributes", "ETag", "If-None-Match", etag).Status)
@@ -87,5 +94,5 @@ func TestCopyOntoItselfHasTheMD5AsETag(t *testing.T) {
 	target, completion := prepareRequest(g, routeKey{http.MethodPost, onObject, "uploadId"})
 	g.expectSuccess("POST", target, completion)
 	g.expectSuccess("PUT", "/photos/cat", "", "x-amz-copy-source", "photos/cat", "x-amz-metadata-directive", "REPLACE")
-	require.Equal(t, []string{fmt.Sprintf(`"%x"`, md5.Sum([]byte("dog")))}, g.expectContent("/photos/cat", "dog").Header["ETag"])
+	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte("dog"))), getETag(g.expectContent("/photos/cat", "dog")))
 }

@@ -70,6 +70,21 @@ func TestConcurrentRequestsApplyNoExpiredCORSRules(t *testing.T) {
 	}
 }
 
+func TestRevokedKeyMaySendNoBodyToAnIdleGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBackend(t)
+		g := b.newHookedGateway(func() { time.Sleep(time.Millisecond) })
+		g.expectSuccess("HEAD", "/photos", "")
+		b.applyBatch(&schema.Operation{Kind: &schema.Operation_DeleteAccessKey{DeleteAccessKey: &schema.DeleteAccessKey{Id: "admin"}}})
+		time.Sleep(time.Minute)
+		var requests sync.WaitGroup
+		for range 6 {
+			requests.Go(func() { g.expectCode("InvalidAccessKeyId", "POST", "/photos?delete", "a malformed document") })
+		}
+		requests.Wait()
+	})
+}
+
 func TestCachedBucketConfigurationsCountAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newBackend(t).newGateway()

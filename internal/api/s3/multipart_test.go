@@ -22,7 +22,7 @@ func TestConditionOfACreationHoldsAtTheCompletion(t *testing.T) {
 		return target
 	}
 	exclusive := uploadPart("If-None-Match", "*")
-	etag := g.expectSuccess("PUT", "/photos/cat", "cat").Header["ETag"][0]
+	etag := getETag(g.expectSuccess("PUT", "/photos/cat", "cat"))
 	g.expectCode("PreconditionFailed", "POST", "/photos/cat?uploads", "", "If-None-Match", "*")
 	g.expectCode("PreconditionFailed", "POST", exclusive, formatCompletion("dog"))
 	g.expectCode("PreconditionFailed", "POST", exclusive, formatCompletion("dog"), "If-Match", etag)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 )
 
@@ -49,7 +50,7 @@ func (c *bucketCache) getBucket(name string) *Bucket {
 	if entry == nil {
 		return nil
 	}
-	age := time.Since(entry.readTime)
+	age := async.ComputeMaxAge(entry.readTime, time.Now())
 	if age >= maxBucketAge || age > bucketRefreshAge && entry.isRefreshing.CompareAndSwap(false, true) {
 		return nil
 	}

@@ -5,10 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
 )
 
 const (
-	// refreshInterval bounds the use of what the index does not validate: a revoked key's right to send a body.
+	// maxRowAge bounds the use of what the index does not validate: a revoked key's right to send a body.
+	maxRowAge         = 10 * time.Second
 	refreshInterval   = time.Second
 	maxCachedRowCount = 4096
 )
@@ -20,7 +23,9 @@ type rowCache[Row any] struct {
 }
 
 type cacheEntry[Row any] struct {
-	row         *Row
+	row *Row
+	// readTime is the start of the query.
+	readTime    time.Time
 	refreshTime atomic.Pointer[time.Time]
 }
 
@@ -29,7 +34,7 @@ func (c *rowCache[Row]) getRow(name string) *Row {
 	c.mutex.RLock()
 	entry := c.entries[name]
 	c.mutex.RUnlock()
-	if entry == nil {
+	if entry == nil || async.ComputeMaxAge(entry.readTime, time.Now()) > maxRowAge {
 		return nil
 	}
 	if last := entry.refreshTime.Load(); time.Since(*last) > refreshInterval && entry.refreshTime.CompareAndSwap(last, new(time.Now())) {
@@ -39,7 +44,7 @@ func (c *rowCache[Row]) getRow(name string) *Row {
 }
 
 // setRow removes the entry if row is nil.
-func (c *rowCache[Row]) setRow(name string, row *Row) {
+func (c *rowCache[Row]) setRow(name string, row *Row, readTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if delete(c.entries, name); row == nil {
@@ -48,7 +53,7 @@ func (c *rowCache[Row]) setRow(name string, row *Row) {
 	if c.entries == nil || len(c.entries) == maxCachedRowCount {
 		c.entries = make(map[string]*cacheEntry[Row])
 	}
-	entry := &cacheEntry[Row]{row: row}
-	entry.refreshTime.Store(new(time.Now()))
+	entry := &cacheEntry[Row]{row: row, readTime: readTime}
+	entry.refreshTime.Store(&readTime)
 	c.entries[strings.Clone(name)] = entry
 }

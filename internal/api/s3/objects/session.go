@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
@@ -56,15 +57,16 @@ func (s *Store) NewSession(ctx context.Context, accessKeyID string, verifySecret
 func (s *Session) IsAnonymous() bool { return s.accessKey == nil }
 
 func (s *Session) loadAccessKey(ctx context.Context, id string) error {
+	readTime := time.Now()
 	result, err := s.store.queryIndex(ctx, &schema.Query{Kind: &schema.Query_GetAccessKey{GetAccessKey: &schema.GetAccessKey{Id: id}}})
 	if errors.Is(err, errNoSuchAccessKey) {
-		s.store.accessKeys.setRow(id, nil)
+		s.store.accessKeys.setRow(id, nil, readTime)
 	}
 	if err != nil {
 		return err
 	}
 	accessKey := result.AccessKeys[0]
-	s.store.accessKeys.setRow(id, accessKey)
+	s.store.accessKeys.setRow(id, accessKey, readTime)
 	if err := s.verifySecret(accessKey.Secret); err != nil {
 		return err
 	}
