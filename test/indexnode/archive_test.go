@@ -143,6 +143,20 @@ func TestArchiveAdvancesPastAnUnavailableCheckpoint(t *testing.T) {
 	})
 }
 
+func TestSegmentsShrinkOnFullDisks(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{refusesUploads: true})
+		var sequence uint64
+		for number := range 300 {
+			sequence = s.putObject(bucketID, fmt.Sprintf("%01000d", number))
+		}
+		s.storage.setFaults(storageFaults{maxFileBytes: 256 << 10})
+		s.requireArchivedWithin(archiveDelay, sequence)
+	})
+}
+
 func TestGarbageAndLagFollowTheArchive(t *testing.T) {
 	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
 		s.client.createBucket(t)

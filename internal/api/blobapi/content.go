@@ -60,7 +60,7 @@ func (u *Upload) openBody(body io.Reader, isRawForm bool) (*Content, error) {
 	limits := auth.GetLimits(u.Token)
 	*c = Content{
 		Size: r.ContentLength, SizeHint: r.ContentLength,
-		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{h.Buffers, c.memory.byteCount}, source: &c.body,
+		maxSize: GetMaxSize(cmp.Or(u.MaxFileSize, h.MaxFileSize), limits), memory: reservation{h.Buffers, c.memory.byteCount}, source: &c.body,
 	}
 	if c.SizeHint < 0 {
 		if expected, err := strconv.ParseUint(r.Header.Get("X-Expected-Entity-Length"), 10, 63); err == nil {

@@ -21,6 +21,8 @@ type Upload struct {
 	Token string
 	// FileDeadline, unless zero, makes OpenContent return ErrFileDeadline in place of a later read before the file of a form.
 	FileDeadline time.Time
+	// MaxFileSize, unless 0, replaces that of the handler.
+	MaxFileSize int64
 
 	handler  *Handler
 	writer   http.ResponseWriter

@@ -52,6 +52,9 @@ func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload 
 		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), upload.Digest},
 		done:        done,
 	}
+	if upload.UsesReserve {
+		q.spaceClass = forReserve
+	}
 	if upload.Mode == Replace {
 		r.invalidateAfterReplacement(q)
 	}

@@ -34,7 +34,8 @@ type request struct {
 	key         uint32   // of operationMove and operationDiscard
 	source      location // of operationMove
 	queuedBytes int64
-	isCold      bool // See Upload.IsCold.
+	isCold      bool       // See Upload.IsCold.
+	spaceClass  spaceClass // of operationStore
 	// replaced, if it is not nil, gets the entry that the key had before the record of an operationStore.
 	replaced *entry
 
@@ -278,7 +279,7 @@ func (b *batch) stageStore(q *request) error {
 		if q.replaced != nil {
 			*q.replaced = staged.previous
 		}
-		return b.stageFile(q, staged, forUpload)
+		return b.stageFile(q, staged, q.spaceClass)
 	}
 	if err := staged.next.checkStored(); err != nil {
 		return err

@@ -26,11 +26,13 @@ type Space struct {
 }
 
 // spaceClass says whether a write may use the headroom.
-type spaceClass bool
+type spaceClass uint8
 
 const (
-	forUpload      spaceClass = false
-	forMaintenance spaceClass = true
+	forUpload spaceClass = iota
+	// forReserve may use half of it.
+	forReserve
+	forMaintenance
 )
 
 // spaceAccount enforces the capacity of a disk and of its file system.
@@ -47,10 +49,15 @@ type spaceAccount struct {
 }
 
 func computeHeadroom(totalBytes int64, class spaceClass) int64 {
-	if class == forMaintenance {
+	headroom := min(totalBytes/headroomDivisor, maxHeadroom)
+	switch class {
+	case forMaintenance:
 		return 0
+	case forReserve:
+		return headroom / 2
+	default:
+		return headroom
 	}
-	return min(totalBytes/headroomDivisor, maxHeadroom)
 }
 
 func (a *spaceAccount) measure(class spaceClass) (Space, error) {

@@ -118,6 +118,8 @@ type Upload struct {
 	BlockChecksums *BlockChecksums
 	// IsCold says that this copy is unlikely to be read soon. A large one then bypasses the page cache.
 	IsCold bool
+	// UsesReserve lets an append, but no Writer, use half of the space that other uploads leave free.
+	UsesReserve bool
 }
 
 func (upload *Upload) validate(checksum uint32) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	segmentCostBytes = 64 << 10
 	// archivePagesPerFile is the size of an archive file, in units of Limits.PageBytes.
 	archivePagesPerFile = 16
+	// reserveSegmentBytes is the size of a segment after one has found no space. Only small files may use the disks' reserve.
+	reserveSegmentBytes = 64 << 10
 	// The archiver lists the archive again after this many steps, and so fills the gap that a lost file leaves.
 	stepsPerListing    = 60
 	archiveStepTimeout = 5 * time.Minute
@@ -56,6 +59,8 @@ type archiveProgress struct {
 	pending           []byte
 	pendingCount      uint64
 	hasPendingChanges bool
+	// lacksSpace is set once a segment has found no space.
+	lacksSpace bool
 
 	checkpoint *pebblestore.Checkpoint // nil unless one is being saved
 	writer     *archive.CheckpointWriter
@@ -193,8 +198,17 @@ func (a *archiver) saveJournal(ctx context.Context, appliedSequence uint64) erro
 	for {
 		lastSequence := a.archived.Sequence + a.pendingCount
 		isAtEnd := lastSequence >= appliedSequence
-		if len(a.pending) >= a.getFileBytes() || isAtEnd && a.hasPendingChanges {
-			if err := archive.SaveSegment(ctx, a.storage, a.archived.Sequence+1, archive.Point{HistoryID: a.archived.HistoryID, Sequence: lastSequence}, a.pending); err != nil {
+		segmentBytes := a.getFileBytes()
+		if a.lacksSpace {
+			segmentBytes = min(segmentBytes, reserveSegmentBytes)
+		}
+		if len(a.pending) >= segmentBytes || isAtEnd && a.hasPendingChanges {
+			last := archive.Point{HistoryID: a.archived.HistoryID, Sequence: lastSequence}
+			err := archive.SaveSegment(ctx, a.storage, a.archived.Sequence+1, last, a.pending)
+			if rpc.CodeOf(err) == rpc.NoSpace && !a.lacksSpace {
+				a.lacksSpace, a.pending, a.pendingCount, a.hasPendingChanges = true, nil, 0, false
+				continue
+			} else if err != nil {
 				return err
 			}
 			a.archived.JournalBytes += int64(len(a.pending))
@@ -206,7 +220,7 @@ func (a *archiver) saveJournal(ctx context.Context, appliedSequence uint64) erro
 			a.recordSuccess()
 			return nil
 		}
-		records, err := a.replica.journal.Read(&a.cursor, lastSequence+1, int64(a.replica.node.config.Limits.PageBytes))
+		records, err := a.replica.journal.Read(&a.cursor, lastSequence+1, int64(min(segmentBytes, a.replica.node.config.Limits.PageBytes)))
 		if needsCheckpoint(err) {
 			a.skipJournal(appliedSequence)
 			return nil

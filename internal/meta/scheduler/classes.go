@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -123,6 +124,12 @@ func (p *Planner) planClass(demand ClassDemand, limit int) (volumes []*metadata.
 		volume := p.reserveVolumeUpTo(disks, max(disks[0].CapacityBytes/classVolumesPerDisk, uint64(demand.BytesPerSecond*classFillTime.Seconds())))
 		volume.Class = demand.Class.Encode()
 		volumes = append(volumes, volume)
+	}
+	if demand.Class.Collection == protocol.IndexCollection && supply.usableCount == 0 && len(volumes) < limit {
+		if volume := p.planOvercommittedVolume(); volume != nil {
+			volume.Class = demand.Class.Encode()
+			volumes = append(volumes, volume)
+		}
 	}
 	return volumes
 }

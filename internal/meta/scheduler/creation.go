@@ -29,12 +29,7 @@ func IsFilled(status metadata.VolumeStatus) bool {
 
 // isFull reports whether a writable volume has run out of bytes, keys or disk space, or is outdated.
 func (p *Planner) isFull(status metadata.VolumeStatus) bool {
-	for _, replica := range status.Replicas {
-		if p.getDisk(replica).isNearlyFull() {
-			return true
-		}
-	}
-	return IsFilled(status) || p.outdated[status.ID]
+	return !isArchive(status.Volume) && p.isOnNearlyFullDisk(status.Volume) || IsFilled(status) || p.outdated[status.ID]
 }
 
 // PlanCreations returns the volumes to create, without their secrets, or nil.

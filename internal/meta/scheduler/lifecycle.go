@@ -105,7 +105,8 @@ func (v *volumePlanner) isAvailable(replicaIndex int) bool {
 func (v *volumePlanner) planLifecycle() {
 	switch v.State {
 	case metadata.Writable:
-		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() || v.isAbandoned() || v.isIdle() {
+		isFull := v.isFull(v.VolumeStatus) || v.mustLeaveFullDisks()
+		if isFull || v.ages.State >= maxWritableAge && v.hasFiles() || v.isAbandoned() || v.isIdle() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN})
 		}
 	case metadata.Draining:

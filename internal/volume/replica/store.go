@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/mosaic-lens/smalti/internal/disk/storage"
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+)
 
 // Store returns the replica's storage, for maintenance. Requests use the other methods of this file.
 func (r *Replica) Store() *storage.ReplicaStore { return r.store }
@@ -33,3 +36,8 @@ func (r *Replica) StartAppend(upload storage.Upload, content [][]byte, done func
 
 // NewWriter is storage.ReplicaStore.NewWriter. CheckVote precedes it.
 func (r *Replica) NewWriter() *storage.Writer { return r.store.NewWriter() }
+
+// IsArchive reports whether the volume has the archive of the name index, which neither a full disk nor the largest file size may stop.
+func (r *Replica) IsArchive() bool {
+	return r.Volume().GetClass().GetCollection() == protocol.IndexCollection
+}

@@ -54,6 +54,7 @@ func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	return storage.Upload{
 		Key: t.Key, Attributes: t.Attributes, Mode: mode,
 		Digest: sum.Digest, ExpectedChecksum: &sum.Checksum, BlockChecksums: t.blockChecksums, IsCold: t.isCold,
+		UsesReserve: t.Replica.IsArchive(),
 	}
 }
 

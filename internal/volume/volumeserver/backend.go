@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/volume/replica"
 	"github.com/mosaic-lens/smalti/internal/volume/upload"
 )
 
@@ -25,6 +26,16 @@ func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) (context.Context
 	}
 	identity.Address = r.RemoteAddr
 	return s.authorizeCallers(r.Context(), id, "", auth.Callers{identity.Caller})
+}
+
+// maxArchiveFileSize exceeds every file of the name index's archive.
+const maxArchiveFileSize = 32 << 20
+
+func (s *Server) getMaxFileSize(local *replica.Replica) int64 {
+	if local.IsArchive() {
+		return max(s.config.MaxFileSize, maxArchiveFileSize)
+	}
+	return s.config.MaxFileSize
 }
 
 // SaveFile implements blobapi.Backend.
@@ -49,6 +60,7 @@ func (s *Server) SaveFile(ctx context.Context, request *blobapi.Upload) (info bl
 	s.session.BeginUpload(request.ID.Volume)
 	defer s.session.EndUpload(request.ID.Volume)
 
+	request.MaxFileSize = s.getMaxFileSize(local)
 	content, err := request.OpenContent()
 	if err != nil {
 		return info, err

@@ -109,11 +109,11 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 		return target, rpc.Errorf(rpc.TooLarge, "content of %d bytes exceeds the limit of %d for one call: use HTTP", len(request.Content), protocol.MaxInlineSize)
 	}
 	limits := auth.GetLimits(request.Token)
-	if err := blobapi.CheckSize(int64(len(request.Content)), blobapi.GetMaxSize(s.config.MaxFileSize, limits)); err != nil {
-		return target, err
-	}
 	local, err := s.admitUpload(ctx, id, request.Token)
 	if err != nil {
+		return target, err
+	}
+	if err := blobapi.CheckSize(int64(len(request.Content)), blobapi.GetMaxSize(s.getMaxFileSize(local), limits)); err != nil {
 		return target, err
 	}
 	local.BeginUpload()

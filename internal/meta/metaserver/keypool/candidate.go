@@ -144,6 +144,9 @@ func (p *Pool) hasSpace(replica metadata.ReplicaPlacement, sizeBytes uint64) boo
 	if !p.config.State.Server(replica.Server).HasDisk(replica.Disk) {
 		return false
 	}
+	if p.class.Collection == protocol.IndexCollection {
+		return true // Its uploads may use a part of the headroom.
+	}
 	return !slices.ContainsFunc(p.config.State.LastHeartbeat(replica.Server).GetDisks(), func(disk *protocol.DiskStatus) bool {
 		return disk.Disk == replica.Disk && disk.FreeBytes < sizeBytes
 	})
