@@ -25,7 +25,7 @@ func (c *Client) fillBatch(message *schema.Batch) *batch {
 	defer c.mutex.Unlock()
 	b := &batch{message: message}
 	for size := 0; len(c.queue) > 0 && len(b.requests) < schema.MaxItemCount-1 && size+c.queue[0].size <= maxBatchSize; {
-		if request := c.dequeueRequest(); request.ctx.Err() == nil {
+		if request := c.dequeueRequest(); c.prepareRequest(request) {
 			b.requests, message.Operations = append(b.requests, request), append(message.Operations, request.operation)
 			size += request.size
 			c.releaseLowWaterMark = message.Number + 1
@@ -49,9 +49,7 @@ func (c *Client) sendBatch(ctx context.Context, b *batch) (*schema.Result, error
 	for {
 		result, err := c.submitCommand(ctx, command)
 		if err == nil {
-			for index, request := range b.requests {
-				request.setOutcome(Result{OperationResult: result.Operations[index], TimeMs: result.TimeMs}, nil)
-			}
+			c.completeRequests(b.requests, result)
 			return result, nil
 		}
 		// The delay also follows the last attempt, since the releases of an abandoned batch are sent again at once.

@@ -7,7 +7,8 @@
 //	// Upload to id, then apply the operation that names it.
 //	// After any failure or timeout, call client.ReleaseFiles(id). Never delete the file.
 //
-// After an error, an operation may or may not take effect. No batch is ever sent under a second lease.
+// After an error, an operation may or may not take effect, but never after a later write to the same name.
+// No batch is ever sent under a second lease.
 package indexclient
 
 import (
@@ -83,6 +84,8 @@ type Client struct {
 	// hasDroppedReleases makes the sender replace its lease, whose expiry then frees those claims.
 	hasDroppedReleases bool
 	isStopped          bool
+	// sequence is the highest Result.Sequence under the current lease.
+	sequence uint64
 	// lastError is that of the last command, and explains timeouts.
 	lastError error
 }
@@ -92,6 +95,8 @@ type request struct {
 	ctx       context.Context
 	operation *schema.Operation
 	size      int
+	// These are as in schema.WriteGuard. guardID is 0 if the operation has no fence.
+	guardID, firstRefusalSequence uint64
 	// done is closed after result or err is set.
 	done   chan struct{}
 	result Result
@@ -144,10 +149,10 @@ func (c *Client) ApplyOperation(ctx context.Context, operation *schema.Operation
 func (c *Client) ApplyOperations(ctx context.Context, operations ...*schema.Operation) ([]Result, error) {
 	requests := make([]*request, len(operations))
 	for index, operation := range operations {
-		if err := operation.Check(); err != nil {
+		requests[index] = newRequest(ctx, operation)
+		if err := requests[index].operation.Check(); err != nil {
 			return nil, rpc.Errorf(rpc.InvalidArgument, "index operation %d: %w", index, err)
 		}
-		requests[index] = &request{ctx: ctx, operation: operation, size: operation.SizeVT(), done: make(chan struct{})}
 	}
 	if err := c.enqueueRequests(requests); err != nil {
 		return nil, err

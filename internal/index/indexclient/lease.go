@@ -86,6 +86,10 @@ func (c *Client) submitCommand(ctx context.Context, command *schema.Command) (*s
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastError = err
+	// A restore lowers the sequence, and ends every lease.
+	if err == nil && (result.Sequence > c.sequence || command.GetOpenLease() != nil) {
+		c.sequence = result.Sequence
+	}
 	return result, err
 }
 

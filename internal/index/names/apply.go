@@ -107,6 +107,9 @@ func (t *transaction) applyOperation(lease *leaseRow, operation *schema.Operatio
 	if !t.isCredentialValid(operation.Credential) {
 		return schema.Status_NO_SUCH_ACCESS_KEY
 	}
+	if !t.passFence(operation) {
+		return schema.Status_OVERTAKEN
+	}
 	switch kind := operation.Kind.(type) {
 	case *schema.Operation_ClaimFiles:
 		t.claimFiles(lease, kind.ClaimFiles.FileIds)

@@ -112,6 +112,8 @@ func (a *auditor) checkNumberedRow(number uint64, suffix []byte) {
 	case claimTable:
 		a.claimCounts[number]++
 		a.addFile(suffix, a.report.OwnedFiles)
+	case fenceTable:
+		a.decodeValue(&schema.Fence{})
 	case garbageTable:
 		a.report.GarbageFileCount++
 		a.addFile(suffix, a.report.OwnedFiles)

@@ -48,6 +48,9 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 	if operation.Credential != nil {
 		s.addAccessKey(operation.Credential.AccessKeyId)
 	}
+	if operation.HasFence() {
+		s.addKeys(makeFenceKey(operation))
+	}
 	if bucketID, name := getChangedName(operation); name != "" {
 		s.addBucket(bucketID)
 		s.addKeys(makeObjectKey(bucketID, name))

@@ -17,6 +17,7 @@
 //	S                                              State
 //	a  access key id                               AccessKey
 //	c  lease id 8, file id 17                      empty: a claim
+//	f  hash of a name modulo 65536, 8              Fence, from cluster version 5 on
 //	g  due time 8, file id 17                      empty: the garbage queue
 //	l  lease id 8                                  Lease
 //	m  lease id 8, batch number 8                  Result

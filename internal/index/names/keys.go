@@ -15,6 +15,7 @@ const (
 	stateTable        = 'S'
 	accessKeyTable    = 'a'
 	claimTable        = 'c'
+	fenceTable        = 'f'
 	garbageTable      = 'g'
 	leaseTable        = 'l'
 	resultTable       = 'm'
@@ -102,7 +103,7 @@ func isValidKey(key []byte) bool {
 		return size == 1
 	case bucketNameTable, accessKeyTable:
 		return size > 1
-	case bucketTable, bucketConfigTable, leaseTable:
+	case bucketTable, bucketConfigTable, fenceTable, leaseTable:
 		return size == numberedKeySize
 	case claimTable, garbageTable:
 		return size == numberedKeySize+schema.FileIDSize

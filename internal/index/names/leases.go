@@ -43,7 +43,7 @@ func (t *transaction) writeLease(lease *leaseRow) {
 }
 
 func (t *transaction) renewLease(lease *leaseRow, result *schema.Result) {
-	result.LeaseDurationMs = t.state.Settings.LeaseDurationMs
+	result.LeaseDurationMs, result.Sequence = t.state.Settings.LeaseDurationMs, t.getGuardSequence()
 	lease.ExpireTimeMs = t.state.TimeMs + result.LeaseDurationMs
 	t.writeLease(lease)
 }

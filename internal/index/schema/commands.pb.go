@@ -881,6 +881,8 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the operation fails unless this access key still exists.
 	Credential *Credential `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	// It has no effect below cluster version 5, or on a kind without a fence.
+	Guard *WriteGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Operation_ClaimFiles
@@ -942,6 +944,13 @@ func (*Operation) Descriptor() ([]byte, []int) {
 func (x *Operation) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
+	}
+	return nil
+}
+
+func (x *Operation) GetGuard() *WriteGuard {
+	if x != nil {
+		return x.Guard
 	}
 	return nil
 }
@@ -1273,6 +1282,71 @@ func (*Operation_ChangeSettings) isOperation_Kind() {}
 
 func (*Operation_LoadRows) isOperation_Kind() {}
 
+// WriteGuard keeps a write whose caller has given up from replacing a later one. The operation
+// gets OVERTAKEN if its Fence has moved past base_sequence, and the sender repeats it while the caller still waits.
+type WriteGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Result.sequence that the sender had received before it last saw the caller waiting.
+	BaseSequence uint64 `protobuf:"varint,1,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	// The Result.sequence of the operation's first OVERTAKEN, or 0.
+	FirstRefusalSequence uint64 `protobuf:"varint,2,opt,name=first_refusal_sequence,json=firstRefusalSequence,proto3" json:"first_refusal_sequence,omitempty"`
+	// Random, and the same in each repetition.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteGuard) Reset() {
+	*x = WriteGuard{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteGuard) ProtoMessage() {}
+
+func (x *WriteGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteGuard.ProtoReflect.Descriptor instead.
+func (*WriteGuard) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WriteGuard) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
+func (x *WriteGuard) GetFirstRefusalSequence() uint64 {
+	if x != nil {
+		return x.FirstRefusalSequence
+	}
+	return 0
+}
+
+func (x *WriteGuard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // ClaimFiles makes the lease the owner of newly assigned ids. The sender claims an id only once,
 // and sends no content to it before the claim is acknowledged.
 type ClaimFiles struct {
@@ -1284,7 +1358,7 @@ type ClaimFiles struct {
 
 func (x *ClaimFiles) Reset() {
 	*x = ClaimFiles{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1370,7 @@ func (x *ClaimFiles) String() string {
 func (*ClaimFiles) ProtoMessage() {}
 
 func (x *ClaimFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1383,7 @@ func (x *ClaimFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFiles.ProtoReflect.Descriptor instead.
 func (*ClaimFiles) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimFiles) GetFileIds() [][]byte {
@@ -1329,7 +1403,7 @@ type ReleaseFiles struct {
 
 func (x *ReleaseFiles) Reset() {
 	*x = ReleaseFiles{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1415,7 @@ func (x *ReleaseFiles) String() string {
 func (*ReleaseFiles) ProtoMessage() {}
 
 func (x *ReleaseFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1428,7 @@ func (x *ReleaseFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseFiles.ProtoReflect.Descriptor instead.
 func (*ReleaseFiles) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseFiles) GetFileIds() [][]byte {
@@ -1379,7 +1453,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1465,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1478,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Condition) GetIfMatch() string {
@@ -1456,7 +1530,7 @@ type PutObject struct {
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1542,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1555,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutObject) GetBucketId() uint64 {
@@ -1544,7 +1618,7 @@ type UpdateObject struct {
 
 func (x *UpdateObject) Reset() {
 	*x = UpdateObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1630,7 @@ func (x *UpdateObject) String() string {
 func (*UpdateObject) ProtoMessage() {}
 
 func (x *UpdateObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1643,7 @@ func (x *UpdateObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObject.ProtoReflect.Descriptor instead.
 func (*UpdateObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateObject) GetBucketId() uint64 {
@@ -1633,7 +1707,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1719,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1732,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteObject) GetBucketId() uint64 {
@@ -1697,7 +1771,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1783,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1796,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateUpload) GetNonce() []byte {
@@ -1764,7 +1838,7 @@ type TokenUse struct {
 
 func (x *TokenUse) Reset() {
 	*x = TokenUse{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1850,7 @@ func (x *TokenUse) String() string {
 func (*TokenUse) ProtoMessage() {}
 
 func (x *TokenUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1863,7 @@ func (x *TokenUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
 func (*TokenUse) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenUse) GetTokenId() uint64 {
@@ -1818,7 +1892,7 @@ type UploadRef struct {
 
 func (x *UploadRef) Reset() {
 	*x = UploadRef{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1904,7 @@ func (x *UploadRef) String() string {
 func (*UploadRef) ProtoMessage() {}
 
 func (x *UploadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1917,7 @@ func (x *UploadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRef.ProtoReflect.Descriptor instead.
 func (*UploadRef) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadRef) GetId() []byte {
@@ -1879,7 +1953,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1965,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1978,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutPart) GetUpload() *UploadRef {
@@ -1946,7 +2020,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2032,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2045,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CompleteUpload) GetUpload() *UploadRef {
@@ -2019,7 +2093,7 @@ type ListedPart struct {
 
 func (x *ListedPart) Reset() {
 	*x = ListedPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2105,7 @@ func (x *ListedPart) String() string {
 func (*ListedPart) ProtoMessage() {}
 
 func (x *ListedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2118,7 @@ func (x *ListedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedPart.ProtoReflect.Descriptor instead.
 func (*ListedPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListedPart) GetNumber() uint32 {
@@ -2071,7 +2145,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2157,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2170,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AbortUpload) GetUpload() *UploadRef {
@@ -2118,7 +2192,7 @@ type AppendPart struct {
 
 func (x *AppendPart) Reset() {
 	*x = AppendPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2204,7 @@ func (x *AppendPart) String() string {
 func (*AppendPart) ProtoMessage() {}
 
 func (x *AppendPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2217,7 @@ func (x *AppendPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendPart.ProtoReflect.Descriptor instead.
 func (*AppendPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AppendPart) GetUploadId() []byte {
@@ -2179,7 +2253,7 @@ type FinishUpload struct {
 
 func (x *FinishUpload) Reset() {
 	*x = FinishUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2265,7 @@ func (x *FinishUpload) String() string {
 func (*FinishUpload) ProtoMessage() {}
 
 func (x *FinishUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2278,7 @@ func (x *FinishUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpload.ProtoReflect.Descriptor instead.
 func (*FinishUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishUpload) GetUploadId() []byte {
@@ -2231,7 +2305,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2317,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2330,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateBucket) GetName() string {
@@ -2288,7 +2362,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2374,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2387,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfigureBucket) GetBucketId() uint64 {
@@ -2368,7 +2442,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2454,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2467,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteBucket) GetBucketId() uint64 {
@@ -2412,7 +2486,7 @@ type DeleteAccessKey struct {
 
 func (x *DeleteAccessKey) Reset() {
 	*x = DeleteAccessKey{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2498,7 @@ func (x *DeleteAccessKey) String() string {
 func (*DeleteAccessKey) ProtoMessage() {}
 
 func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2511,7 @@ func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAccessKey.ProtoReflect.Descriptor instead.
 func (*DeleteAccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeleteAccessKey) GetId() string {
@@ -2457,7 +2531,7 @@ type AcquireHold struct {
 
 func (x *AcquireHold) Reset() {
 	*x = AcquireHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2543,7 @@ func (x *AcquireHold) String() string {
 func (*AcquireHold) ProtoMessage() {}
 
 func (x *AcquireHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2556,7 @@ func (x *AcquireHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireHold.ProtoReflect.Descriptor instead.
 func (*AcquireHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcquireHold) GetDurationMs() int64 {
@@ -2503,7 +2577,7 @@ type RenewHold struct {
 
 func (x *RenewHold) Reset() {
 	*x = RenewHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2589,7 @@ func (x *RenewHold) String() string {
 func (*RenewHold) ProtoMessage() {}
 
 func (x *RenewHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2602,7 @@ func (x *RenewHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewHold.ProtoReflect.Descriptor instead.
 func (*RenewHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewHold) GetId() uint64 {
@@ -2554,7 +2628,7 @@ type ReleaseHold struct {
 
 func (x *ReleaseHold) Reset() {
 	*x = ReleaseHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2640,7 @@ func (x *ReleaseHold) String() string {
 func (*ReleaseHold) ProtoMessage() {}
 
 func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2653,7 @@ func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHold.ProtoReflect.Descriptor instead.
 func (*ReleaseHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReleaseHold) GetId() uint64 {
@@ -2605,7 +2679,7 @@ type LoadRows struct {
 
 func (x *LoadRows) Reset() {
 	*x = LoadRows{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2691,7 @@ func (x *LoadRows) String() string {
 func (*LoadRows) ProtoMessage() {}
 
 func (x *LoadRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2704,7 @@ func (x *LoadRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRows.ProtoReflect.Descriptor instead.
 func (*LoadRows) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LoadRows) GetLoadId() uint64 {
@@ -2672,7 +2746,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2758,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2771,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2778,11 +2852,12 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\aGarbage\x12\x1e\n" +
 	"\vdue_time_ms\x18\x01 \x01(\x03R\tdueTimeMs\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\x0f\n" +
-	"\rRecordRestore\"\xa7\v\n" +
+	"\rRecordRestore\"\xd7\v\n" +
 	"\tOperation\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.smalti.index.CredentialR\n" +
-	"credential\x12;\n" +
+	"credential\x12.\n" +
+	"\x05guard\x18d \x01(\v2\x18.smalti.index.WriteGuardR\x05guard\x12;\n" +
 	"\vclaim_files\x18\x02 \x01(\v2\x18.smalti.index.ClaimFilesH\x00R\n" +
 	"claimFiles\x12A\n" +
 	"\rrelease_files\x18\x03 \x01(\v2\x1a.smalti.index.ReleaseFilesH\x00R\freleaseFiles\x128\n" +
@@ -2809,7 +2884,12 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\frelease_hold\x18\x17 \x01(\v2\x19.smalti.index.ReleaseHoldH\x00R\vreleaseHold\x12A\n" +
 	"\x0fchange_settings\x18\x18 \x01(\v2\x16.smalti.index.SettingsH\x00R\x0echangeSettings\x125\n" +
 	"\tload_rows\x18( \x01(\v2\x16.smalti.index.LoadRowsH\x00R\bloadRowsB\x06\n" +
-	"\x04kind\"'\n" +
+	"\x04kind\"w\n" +
+	"\n" +
+	"WriteGuard\x12#\n" +
+	"\rbase_sequence\x18\x01 \x01(\x04R\fbaseSequence\x124\n" +
+	"\x16first_refusal_sequence\x18\x02 \x01(\x04R\x14firstRefusalSequence\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"'\n" +
 	"\n" +
 	"ClaimFiles\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\fR\afileIds\")\n" +
@@ -2924,7 +3004,7 @@ func file_internal_index_schema_commands_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_commands_proto_rawDescData
 }
 
-var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Command)(nil),         // 0: smalti.index.Command
 	(*OpenLease)(nil),       // 1: smalti.index.OpenLease
@@ -2940,41 +3020,42 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Garbage)(nil),         // 11: smalti.index.Garbage
 	(*RecordRestore)(nil),   // 12: smalti.index.RecordRestore
 	(*Operation)(nil),       // 13: smalti.index.Operation
-	(*ClaimFiles)(nil),      // 14: smalti.index.ClaimFiles
-	(*ReleaseFiles)(nil),    // 15: smalti.index.ReleaseFiles
-	(*Condition)(nil),       // 16: smalti.index.Condition
-	(*PutObject)(nil),       // 17: smalti.index.PutObject
-	(*UpdateObject)(nil),    // 18: smalti.index.UpdateObject
-	(*DeleteObject)(nil),    // 19: smalti.index.DeleteObject
-	(*CreateUpload)(nil),    // 20: smalti.index.CreateUpload
-	(*TokenUse)(nil),        // 21: smalti.index.TokenUse
-	(*UploadRef)(nil),       // 22: smalti.index.UploadRef
-	(*PutPart)(nil),         // 23: smalti.index.PutPart
-	(*CompleteUpload)(nil),  // 24: smalti.index.CompleteUpload
-	(*ListedPart)(nil),      // 25: smalti.index.ListedPart
-	(*AbortUpload)(nil),     // 26: smalti.index.AbortUpload
-	(*AppendPart)(nil),      // 27: smalti.index.AppendPart
-	(*FinishUpload)(nil),    // 28: smalti.index.FinishUpload
-	(*CreateBucket)(nil),    // 29: smalti.index.CreateBucket
-	(*ConfigureBucket)(nil), // 30: smalti.index.ConfigureBucket
-	(*DeleteBucket)(nil),    // 31: smalti.index.DeleteBucket
-	(*DeleteAccessKey)(nil), // 32: smalti.index.DeleteAccessKey
-	(*AcquireHold)(nil),     // 33: smalti.index.AcquireHold
-	(*RenewHold)(nil),       // 34: smalti.index.RenewHold
-	(*ReleaseHold)(nil),     // 35: smalti.index.ReleaseHold
-	(*LoadRows)(nil),        // 36: smalti.index.LoadRows
-	(*Row)(nil),             // 37: smalti.index.Row
-	(*NodeReport)(nil),      // 38: smalti.index.NodeReport
-	(*Credential)(nil),      // 39: smalti.index.Credential
-	(*AccessKey)(nil),       // 40: smalti.index.AccessKey
-	(*Settings)(nil),        // 41: smalti.index.Settings
-	(*Content)(nil),         // 42: smalti.index.Content
-	(*Metadata)(nil),        // 43: smalti.index.Metadata
-	(*Pair)(nil),            // 44: smalti.index.Pair
-	(*Checksum)(nil),        // 45: smalti.index.Checksum
-	(*MultipartTarget)(nil), // 46: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 47: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),    // 48: smalti.index.BucketConfig
+	(*WriteGuard)(nil),      // 14: smalti.index.WriteGuard
+	(*ClaimFiles)(nil),      // 15: smalti.index.ClaimFiles
+	(*ReleaseFiles)(nil),    // 16: smalti.index.ReleaseFiles
+	(*Condition)(nil),       // 17: smalti.index.Condition
+	(*PutObject)(nil),       // 18: smalti.index.PutObject
+	(*UpdateObject)(nil),    // 19: smalti.index.UpdateObject
+	(*DeleteObject)(nil),    // 20: smalti.index.DeleteObject
+	(*CreateUpload)(nil),    // 21: smalti.index.CreateUpload
+	(*TokenUse)(nil),        // 22: smalti.index.TokenUse
+	(*UploadRef)(nil),       // 23: smalti.index.UploadRef
+	(*PutPart)(nil),         // 24: smalti.index.PutPart
+	(*CompleteUpload)(nil),  // 25: smalti.index.CompleteUpload
+	(*ListedPart)(nil),      // 26: smalti.index.ListedPart
+	(*AbortUpload)(nil),     // 27: smalti.index.AbortUpload
+	(*AppendPart)(nil),      // 28: smalti.index.AppendPart
+	(*FinishUpload)(nil),    // 29: smalti.index.FinishUpload
+	(*CreateBucket)(nil),    // 30: smalti.index.CreateBucket
+	(*ConfigureBucket)(nil), // 31: smalti.index.ConfigureBucket
+	(*DeleteBucket)(nil),    // 32: smalti.index.DeleteBucket
+	(*DeleteAccessKey)(nil), // 33: smalti.index.DeleteAccessKey
+	(*AcquireHold)(nil),     // 34: smalti.index.AcquireHold
+	(*RenewHold)(nil),       // 35: smalti.index.RenewHold
+	(*ReleaseHold)(nil),     // 36: smalti.index.ReleaseHold
+	(*LoadRows)(nil),        // 37: smalti.index.LoadRows
+	(*Row)(nil),             // 38: smalti.index.Row
+	(*NodeReport)(nil),      // 39: smalti.index.NodeReport
+	(*Credential)(nil),      // 40: smalti.index.Credential
+	(*AccessKey)(nil),       // 41: smalti.index.AccessKey
+	(*Settings)(nil),        // 42: smalti.index.Settings
+	(*Content)(nil),         // 43: smalti.index.Content
+	(*Metadata)(nil),        // 44: smalti.index.Metadata
+	(*Pair)(nil),            // 45: smalti.index.Pair
+	(*Checksum)(nil),        // 46: smalti.index.Checksum
+	(*MultipartTarget)(nil), // 47: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil), // 48: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),    // 49: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	3,  // 0: smalti.index.Command.batch:type_name -> smalti.index.Batch
@@ -2988,58 +3069,59 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	10, // 8: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
 	12, // 9: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
 	13, // 10: smalti.index.Batch.operations:type_name -> smalti.index.Operation
-	38, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
+	39, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
 	9,  // 12: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
 	11, // 13: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
-	39, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
-	14, // 15: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
-	15, // 16: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
-	17, // 17: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
-	18, // 18: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
-	19, // 19: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
-	20, // 20: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
-	23, // 21: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
-	24, // 22: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
-	26, // 23: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
-	27, // 24: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
-	28, // 25: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
-	29, // 26: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
-	30, // 27: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
-	31, // 28: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
-	40, // 29: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
-	32, // 30: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
-	33, // 31: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
-	34, // 32: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
-	35, // 33: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
-	41, // 34: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
-	36, // 35: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
-	16, // 36: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	42, // 37: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	43, // 38: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	44, // 39: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	16, // 40: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	43, // 41: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	44, // 42: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	45, // 43: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	16, // 44: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	46, // 45: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	47, // 46: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	21, // 47: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	22, // 48: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	42, // 49: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	22, // 50: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	16, // 51: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	25, // 52: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	45, // 53: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	22, // 54: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	42, // 55: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	48, // 56: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	37, // 57: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	40, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
+	14, // 15: smalti.index.Operation.guard:type_name -> smalti.index.WriteGuard
+	15, // 16: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
+	16, // 17: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
+	18, // 18: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
+	19, // 19: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
+	20, // 20: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
+	21, // 21: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
+	24, // 22: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
+	25, // 23: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
+	27, // 24: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
+	28, // 25: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
+	29, // 26: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
+	30, // 27: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
+	31, // 28: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
+	32, // 29: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
+	41, // 30: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
+	33, // 31: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
+	34, // 32: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
+	35, // 33: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
+	36, // 34: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
+	42, // 35: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
+	37, // 36: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
+	17, // 37: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	43, // 38: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	44, // 39: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	45, // 40: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	17, // 41: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	44, // 42: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	45, // 43: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	46, // 44: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	17, // 45: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	47, // 46: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	48, // 47: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	22, // 48: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	23, // 49: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	43, // 50: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	23, // 51: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	17, // 52: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	26, // 53: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	46, // 54: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	23, // 55: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	43, // 56: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	49, // 57: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	38, // 58: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }
@@ -3083,15 +3165,15 @@ func file_internal_index_schema_commands_proto_init() {
 		(*Operation_ChangeSettings)(nil),
 		(*Operation_LoadRows)(nil),
 	}
-	file_internal_index_schema_commands_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_index_schema_commands_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_index_schema_commands_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_index_schema_commands_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_commands_proto_rawDesc), len(file_internal_index_schema_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

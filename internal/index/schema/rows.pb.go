@@ -54,6 +54,8 @@ const (
 	// There are too many holds, parts, or uploads of one token.
 	Status_LIMIT_EXCEEDED      Status = 20
 	Status_NODE_COUNT_MISMATCH Status = 21
+	// See WriteGuard.
+	Status_OVERTAKEN Status = 40
 )
 
 // Enum value maps for Status.
@@ -81,6 +83,7 @@ var (
 		19: "ALREADY_FINISHED",
 		20: "LIMIT_EXCEEDED",
 		21: "NODE_COUNT_MISMATCH",
+		40: "OVERTAKEN",
 	}
 	Status_value = map[string]int32{
 		"OK":                  0,
@@ -105,6 +108,7 @@ var (
 		"ALREADY_FINISHED":    19,
 		"LIMIT_EXCEEDED":      20,
 		"NODE_COUNT_MISMATCH": 21,
+		"OVERTAKEN":           40,
 	}
 )
 
@@ -2041,6 +2045,69 @@ func (x *Lease) GetClaimCount() uint64 {
 	return 0
 }
 
+// Fence orders the writes to the names that hash to it, from cluster version 5 on. See WriteGuard.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every applied write had reached its sender before the command with this sequence was applied.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Unless 0, the write with reserved_id was overtaken again at this sequence, and later writes wait for it.
+	ReservedSequence uint64 `protobuf:"varint,2,opt,name=reserved_sequence,json=reservedSequence,proto3" json:"reserved_sequence,omitempty"`
+	ReservedId       uint64 `protobuf:"fixed64,3,opt,name=reserved_id,json=reservedId,proto3" json:"reserved_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Fence) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Fence) GetReservedSequence() uint64 {
+	if x != nil {
+		return x.ReservedSequence
+	}
+	return 0
+}
+
+func (x *Fence) GetReservedId() uint64 {
+	if x != nil {
+		return x.ReservedId
+	}
+	return 0
+}
+
 // Result is the outcome of a command. That of a batch is also a row.
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2053,13 +2120,15 @@ type Result struct {
 	LeaseId uint64 `protobuf:"varint,4,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// OpenLease and Batch.
 	LeaseDurationMs int64 `protobuf:"varint,5,opt,name=lease_duration_ms,json=leaseDurationMs,proto3" json:"lease_duration_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// OpenLease and Batch, from cluster version 5 on: the sequence of the command.
+	Sequence      uint64 `protobuf:"varint,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2140,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2153,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetStatus() Status {
@@ -2122,6 +2191,13 @@ func (x *Result) GetLeaseDurationMs() int64 {
 	return 0
 }
 
+func (x *Result) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type OperationResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=smalti.index.Status" json:"status,omitempty"`
@@ -2147,7 +2223,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2235,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2248,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OperationResult) GetStatus() Status {
@@ -2433,7 +2509,12 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0elow_water_mark\x18\x04 \x01(\x04R\flowWaterMark\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1f\n" +
 	"\vclaim_count\x18\x06 \x01(\x04R\n" +
-	"claimCount\"\xd5\x01\n" +
+	"claimCount\"q\n" +
+	"\x05Fence\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
+	"\x11reserved_sequence\x18\x02 \x01(\x04R\x10reservedSequence\x12\x1f\n" +
+	"\vreserved_id\x18\x03 \x01(\x06R\n" +
+	"reservedId\"\xf1\x01\n" +
 	"\x06Result\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12=\n" +
@@ -2441,7 +2522,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x1d.smalti.index.OperationResultR\n" +
 	"operations\x12\x19\n" +
 	"\blease_id\x18\x04 \x01(\x04R\aleaseId\x12*\n" +
-	"\x11lease_duration_ms\x18\x05 \x01(\x03R\x0fleaseDurationMs\"\xbd\x02\n" +
+	"\x11lease_duration_ms\x18\x05 \x01(\x03R\x0fleaseDurationMs\x12\x1a\n" +
+	"\bsequence\x18( \x01(\x04R\bsequence\"\xbd\x02\n" +
 	"\x0fOperationResult\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -2452,7 +2534,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"partNumber\x12\x16\n" +
 	"\x06offset\x18\a \x01(\x04R\x06offset\x12$\n" +
 	"\x0eexpire_time_ms\x18\b \x01(\x03R\fexpireTimeMs\x12(\n" +
-	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xbd\x03\n" +
+	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xcc\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x16\n" +
 	"\x12VERSION_NOT_ACTIVE\x10\x01\x12\r\n" +
@@ -2476,7 +2558,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0fLENGTH_EXCEEDED\x10\x12\x12\x14\n" +
 	"\x10ALREADY_FINISHED\x10\x13\x12\x12\n" +
 	"\x0eLIMIT_EXCEEDED\x10\x14\x12\x17\n" +
-	"\x13NODE_COUNT_MISMATCH\x10\x15B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"\x13NODE_COUNT_MISMATCH\x10\x15\x12\r\n" +
+	"\tOVERTAKEN\x10(B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_rows_proto_rawDescOnce sync.Once
@@ -2491,7 +2574,7 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_index_schema_rows_proto_goTypes = []any{
 	(Status)(0),             // 0: smalti.index.Status
 	(Checksum_Algorithm)(0), // 1: smalti.index.Checksum.Algorithm
@@ -2517,8 +2600,9 @@ var file_internal_index_schema_rows_proto_goTypes = []any{
 	(*Content)(nil),         // 21: smalti.index.Content
 	(*Part)(nil),            // 22: smalti.index.Part
 	(*Lease)(nil),           // 23: smalti.index.Lease
-	(*Result)(nil),          // 24: smalti.index.Result
-	(*OperationResult)(nil), // 25: smalti.index.OperationResult
+	(*Fence)(nil),           // 24: smalti.index.Fence
+	(*Result)(nil),          // 25: smalti.index.Result
+	(*OperationResult)(nil), // 26: smalti.index.OperationResult
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	4,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
@@ -2545,7 +2629,7 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	15, // 21: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
 	21, // 22: smalti.index.Part.content:type_name -> smalti.index.Content
 	0,  // 23: smalti.index.Result.status:type_name -> smalti.index.Status
-	25, // 24: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	26, // 24: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
 	0,  // 25: smalti.index.OperationResult.status:type_name -> smalti.index.Status
 	17, // 26: smalti.index.OperationResult.object:type_name -> smalti.index.Object
 	27, // [27:27] is the sub-list for method output_type
@@ -2568,7 +2652,7 @@ func file_internal_index_schema_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_rows_proto_rawDesc), len(file_internal_index_schema_rows_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,69 @@
+package names
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+const (
+	// fenceCount bounds the rows of fences. Writes that share one by chance only cost a repetition.
+	fenceCount = 1 << 16
+	// reservationCommandCount is the number of commands for which a reservation waits for its write.
+	// The refused writes are commands too, so it ends without a clock.
+	reservationCommandCount = 128
+)
+
+// makeFenceKey requires operation.HasFence. Buckets, access keys and settings share one fence.
+func makeFenceKey(operation *schema.Operation) []byte {
+	var hash uint64
+	if bucketID, name := getChangedName(operation); name != "" {
+		hash = hashName(bucketID, name)
+	} else if part := operation.GetPutPart(); part != nil {
+		hash = xxh3.HashSeed(part.Upload.Id, uint64(part.Number))
+	}
+	return makeNumberedKey(fenceTable, hash%fenceCount, "")
+}
+
+// getGuardSequence returns the sequence of the command, or 0 while the index has no fences.
+func (t *transaction) getGuardSequence() uint64 {
+	if t.state.ClusterVersion < uint32(version.Cluster5) {
+		return 0
+	}
+	return t.state.Sequence + 1
+}
+
+// passFence reports whether operation may be applied, and then moves its fence.
+//
+// A write passes only if its caller still waited after every applied write had begun. So none of those can be
+// what that caller did next. An operation without a guard, from an earlier release, always passes.
+func (t *transaction) passFence(operation *schema.Operation) bool {
+	sequence := t.getGuardSequence()
+	if sequence == 0 || !operation.HasFence() {
+		return true
+	}
+	key, fence, guard := makeFenceKey(operation), new(schema.Fence), operation.Guard
+	t.readRow(key, fence)
+	startedBefore := min(cmp.Or(guard.GetFirstRefusalSequence(), sequence), sequence)
+	isReserved := fence.ReservedSequence != 0 && sequence <= fence.ReservedSequence+reservationCommandCount
+	if guard != nil {
+		isBlocked := isReserved && startedBefore > fence.ReservedSequence
+		if isBlocked || fence.Sequence > guard.BaseSequence {
+			// Without a reservation, faster senders could overtake this one forever.
+			if !isReserved && guard.FirstRefusalSequence != 0 {
+				fence.ReservedSequence, fence.ReservedId = sequence, guard.Id
+				t.writeRow(key, fence)
+			}
+			return false
+		}
+	}
+	if !isReserved || guard.GetId() == fence.ReservedId {
+		fence.ReservedSequence, fence.ReservedId = 0, 0
+	}
+	fence.Sequence = max(fence.Sequence, startedBefore)
+	t.writeRow(key, fence)
+	return true
+}
