@@ -136,6 +136,9 @@ func describeWaiver(waiver *protocol.VolumeWaiver) (text string) {
 		if waiver.RetiresStripe {
 			text += "; give up the lost shards, and copy the files that remain readable to full replicas"
 		}
+		if waiver.IsImported {
+			text += "; it is an import volume, so the import is suspended if the map of a cutover is lost"
+		}
 	case protocol.VolumeWaiver_DROP:
 		if text = "drop the volume, so that all its files get 404"; waiver.IsImported {
 			text += "; it is an import volume, so the import is suspended if recorded deletes go with it"

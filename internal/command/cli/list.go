@@ -77,7 +77,7 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := listImportedFiles(ctx, &c.Connection, imports, filter); err != nil {
+		if err := listImportedFiles(ctx, &c.Connection, imports, filter, gaps); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 
@@ -16,8 +17,8 @@ import (
 // concurrentMapCount is the number of maps that are read at once, each from a disk of its own.
 const concurrentMapCount = 16
 
-// listImportedFiles prints the SeaweedFS ids of the live files of the switched volumes.
-func listImportedFiles(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary, filter listFilter) error {
+// listImportedFiles prints the SeaweedFS ids of the live files of the switched volumes. It adds those with an unavailable map to gaps.
+func listImportedFiles(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary, filter listFilter, gaps listGaps) error {
 	imports = slices.DeleteFunc(imports, func(summary *protocol.ImportSummary) bool { return !summary.IsSwitched })
 	if len(imports) == 0 {
 		return nil
@@ -29,18 +30,24 @@ func listImportedFiles(ctx context.Context, connection *config.Connection, impor
 	defer store.Close()
 	cluster := importclient.New(store)
 	for batch := range slices.Chunk(imports, concurrentMapCount) {
-		texts := make([][]byte, len(batch))
+		texts, failures := make([][]byte, len(batch)), make([]error, len(batch))
 		group, ctx := errgroup.WithContext(ctx)
 		for index, summary := range batch {
 			group.Go(func() (err error) {
 				texts[index], err = formatImportedFiles(ctx, cluster, summary.Volume, filter.newNeedleFilter(summary.Volume))
+				if GetExitCode(err) == ExitUnavailable {
+					failures[index], err = err, nil
+				}
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		for _, text := range texts {
+		for index, text := range texts {
+			if err := failures[index]; err != nil {
+				gaps.addReason(fmt.Sprintf("The list lacks the files of imported volume %d: %s", batch[index].Volume, quoteText(err.Error())))
+			}
 			if _, err := os.Stdout.Write(text); err != nil {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -28,8 +29,10 @@ type Config struct {
 	IsReachable func(server uint32) bool
 	// CatchUp waits until State has every ordered command that was acknowledged before the call.
 	CatchUp func(context.Context) error
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// FindCopies serves protocol.FindCopies.
+	FindCopies func(context.Context, *protocol.FindCopiesRequest) (*protocol.FindCopiesResponse, error)
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Service confirms the history and the volumes for one node. It is safe for concurrent use.

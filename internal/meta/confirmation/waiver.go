@@ -53,6 +53,11 @@ func (s *Service) AcceptLoss(ctx context.Context, request *protocol.AcceptLossRe
 		}
 	}
 	s.config.Logger.Warn("an operator has accepted a loss", "volumes", request.Volumes)
+	for _, id := range request.Volumes {
+		if err := s.waiveMapInLostShards(ctx, id); err != nil {
+			return nil, err
+		}
+	}
 	return plan, nil
 }
 

@@ -27,7 +27,7 @@ func (c *Controller) registerProcedures(server *rpc.Server) {
 	protocol.ListVolumeDetails.Handle(server, c.listVolumeDetails)
 	protocol.ListCollections.Handle(server, c.listCollections)
 	protocol.ListFiles.Handle(server, c.listFiles)
-	protocol.FindCopies.Handle(server, c.findCopies)
+	protocol.FindCopies.Handle(server, c.FindCopies)
 	commandguard.Handle(c.config.Commands, server, protocol.MoveReplica, c.moveReplica)
 	commandguard.Handle(c.config.Commands, server, protocol.DrainServer, c.drainServer)
 	commandguard.Handle(c.config.Commands, server, protocol.RemoveServer, c.removeServer)

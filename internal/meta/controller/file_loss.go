@@ -31,8 +31,8 @@ func (c *Controller) listLostShards(volume *metadata.Volume) (indexes []uint32) 
 	return indexes
 }
 
-// findCopies serves protocol.FindCopies.
-func (c *Controller) findCopies(ctx context.Context, request *protocol.FindCopiesRequest) (*protocol.FindCopiesResponse, error) {
+// FindCopies serves protocol.FindCopies.
+func (c *Controller) FindCopies(ctx context.Context, request *protocol.FindCopiesRequest) (*protocol.FindCopiesResponse, error) {
 	if err := c.catchUp(ctx); err != nil {
 		return nil, err
 	}

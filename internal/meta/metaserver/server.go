@@ -90,6 +90,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.confirmation = confirmation.New(confirmation.Config{
 		State: s.state, Log: s.log, RecentSeals: recentSeals, Peers: environment.Peers, IsReachable: s.liveness.IsReachable,
 		CatchUp: s.catchUp, Logger: environment.Logger, Metrics: environment.Metrics,
+		FindCopies: func(ctx context.Context, request *protocol.FindCopiesRequest) (*protocol.FindCopiesResponse, error) {
+			return s.controller.FindCopies(ctx, request) // The controller is created later.
+		},
 	})
 	s.commands = &commandguard.Service{
 		State: s.state, Log: confirmation.ConfirmedLog{Log: s.log}, CatchUp: s.catchUp,
