@@ -21,6 +21,7 @@ const maxCachedAssigners = 2 * collection.MaxCount
 type assignClass struct {
 	collection string
 	ttl        time.Duration
+	isTTLExact bool
 }
 
 // assigner is shared by the views of one assignClass.
@@ -37,12 +38,18 @@ type assignerCache struct {
 // WithCollection returns a view of the client whose assigns and uploads go to the named collection.
 // A view is cheap, and shares the client's connections. Close on any of them closes all.
 func (c *Client) WithCollection(name string) *Client {
-	return c.withClass(assignClass{name, c.class.ttl})
+	return c.withClass(assignClass{name, c.class.ttl, c.class.isTTLExact})
 }
 
 // WithTTL returns a view of the client whose files are deleted ttl after their assign. 0 selects the ttl of the collection.
 func (c *Client) WithTTL(ttl time.Duration) *Client {
-	return c.withClass(assignClass{c.class.collection, ttl})
+	return c.withClass(assignClass{c.class.collection, ttl, false})
+}
+
+// WithExactTTL is for the packages of this module, and needs an admin token. It is WithTTL for a file that is saved again:
+// the ttl of the collection does not apply, and 0 means no expiry.
+func (c *Client) WithExactTTL(ttl time.Duration) *Client {
+	return c.withClass(assignClass{c.class.collection, ttl, true})
 }
 
 // WithReadToken returns a view of the client whose reads present token, as a file of a private collection requires.
@@ -93,7 +100,11 @@ func (c *Client) callAssign(ctx context.Context, request *protocol.AssignRequest
 	if err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
+	request.HasExactTtl = c.class.isTTLExact
 	response, err := protocol.Assign.CallAny(ctx, c.metadata, request)
+	if err == nil && request.HasExactTtl && !response.HasExactTtl {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "a file keeps its expiry only if every metadata node runs release 0.4.1")
+	}
 	if err == nil && !response.HonorsClass && (request.Collection != "" || request.TtlSeconds != 0) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "collection and ttl need a cluster of release 0.4.0, after smalti admin finalize")
 	}

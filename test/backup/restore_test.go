@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,10 +17,12 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/capture"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/restore"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -273,4 +276,30 @@ func TestDeletedSinceAppliesTheCurrentLifecycleRules(t *testing.T) {
 		},
 	}))
 	require.Equal(t, []string{"kept"}, savedNames)
+}
+
+func TestDeletedSinceKeepsTheExpiryAfterTheCollectionsTTLWasLowered(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)
+	s.RunCommand("admin", "collection", "create", "clips")
+	clips := s.store.WithCollection("clips")
+	permanent, expiring := saveFiles(t, clips, 1, 10)[0], saveFiles(t, clips.WithTTL(time.Hour), 1, 10)[0]
+	s.RunCommand("admin", "collection", "set", "clips", "--ttl", "1m")
+	source := s.backUpTo(objects)
+	s.deleteFiles(permanent, expiring)
+	var newIDs sync.Map
+	require.NoError(t, restore.Undelete(t.Context(), restore.UndeleteConfig{
+		Source: source, Cluster: s.store, Collections: []string{"clips"},
+		OnFile: func(oldID, newID string) error {
+			newIDs.Store(oldID, newID)
+			return nil
+		},
+	}))
+	for file, expected := range map[*savedFile]time.Duration{permanent: 0, expiring: time.Hour} {
+		newID, _ := newIDs.Load(file.ID)
+		volume := getVolume(t, &savedFile{FileInfo: client.FileInfo{ID: newID.(string)}})
+		export, err := clusterclient.Call(t.Context(), s.store, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume})
+		require.NoError(t, err)
+		require.InDelta(t, expected.Seconds(), export.Description.Class.GetTtlSeconds(), expected.Seconds()/10)
+	}
 }

@@ -77,19 +77,18 @@ func TestSalvageRunbookKeepsPrivacyAndExpiry(t *testing.T) {
 	cluster.Stop(lost.VolumeServers...)
 	paths, _ := lost.salvageDisks(lost.VolumeServers)
 
-	// Each collection of the new cluster is missing, or would change its file.
+	// Each collection of the new cluster is missing, is public, or has a ttl that must not apply.
 	s.RunCommand("admin", "collection", "create", "visas")
 	s.RunCommand("admin", "collection", "create", "albums", "--ttl", "1h")
 	exitCode, output, diagnostics := s.runSalvageRunbook("--manifest", paths)
 	require.Equal(t, cli.ExitFailure, exitCode, diagnostics)
-	for id, cause := range map[string]string{passport: "collection .* does not exist", visa: "it is private", permanent: "it has no expiry"} {
+	for id, cause := range map[string]string{passport: "collection .* does not exist", visa: "it is private"} {
 		require.Regexp(t, id+": "+cause, diagnostics)
 	}
 	firstIDs := parseNewIDs(t, output)
-	require.ElementsMatch(t, []string{firstIDs[public], firstIDs[expiring]}, strings.Fields(string(s.RunCommand("ls"))))
+	require.ElementsMatch(t, []string{firstIDs[public], firstIDs[permanent], firstIDs[expiring]}, strings.Fields(string(s.RunCommand("ls"))))
 
 	s.RunCommand("admin", "collection", "create", "passports", "--private")
-	s.RunCommand("admin", "collection", "set", "albums", "--ttl", "0")
 	_, output, diagnostics = s.runSalvageRunbook("--manifest", paths)
 	require.Contains(t, diagnostics, visa+": it is private")
 	newIDs := parseNewIDs(t, output)

@@ -21,12 +21,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/names"
 )
 
-// A new ttl is rounded up to a step, since each distinct one needs volumes of its own.
-const (
-	minTTLStep     = 10 * time.Second
-	ttlStepDivisor = 100
-)
-
 // UndeleteConfig selects deleted files. Each selector adds to the others.
 type UndeleteConfig struct {
 	Source
@@ -191,11 +185,13 @@ func (u *undelete) saveFile(ctx context.Context, volume *protocol.VolumeDescript
 	}
 	var ttl time.Duration
 	if expiresAtUnix, expires := collection.Marks(volume.ExpiryMarks).FindExpiry(file.Key); expires {
-		if ttl = computeTTL(time.Until(time.Unix(expiresAtUnix, 0)), collection.DecodeClass(volume.Class).TTL(), current.GetTtlSeconds()); ttl == 0 {
+		remaining := time.Until(time.Unix(expiresAtUnix, 0))
+		if remaining <= 0 {
 			return nil
 		}
+		ttl = collection.RoundRemainingTTL(remaining, collection.DecodeClass(volume.Class).TTL())
 	}
-	info, err := u.Cluster.WithCollection(name).WithTTL(ttl).Upload(ctx, file.Content, getAttributes(file))
+	info, err := u.Cluster.WithCollection(name).WithExactTTL(ttl).Upload(ctx, file.Content, getAttributes(file))
 	if err != nil {
 		return fmt.Errorf("save file %s again: %w", oldID, err)
 	}
@@ -204,20 +200,4 @@ func (u *undelete) saveFile(ctx context.Context, volume *protocol.VolumeDescript
 		return err
 	}
 	return u.OnFile(oldID, info.ID)
-}
-
-// computeTTL returns the ttl of a file that expires after remaining, or 0 if it has expired. originalTTL is 0 for an imported file.
-func computeTTL(remaining, originalTTL time.Duration, maxSeconds uint32) time.Duration {
-	if remaining <= 0 {
-		return 0
-	}
-	step := minTTLStep
-	for 2*step <= max(originalTTL, remaining)/ttlStepDivisor {
-		step *= 2
-	}
-	ttl := (remaining + step - 1).Truncate(step)
-	if maxSeconds != 0 {
-		return min(ttl, time.Duration(maxSeconds)*time.Second)
-	}
-	return ttl
 }

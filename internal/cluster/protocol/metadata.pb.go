@@ -260,7 +260,9 @@ type AssignRequest struct {
 	// Empty for the default collection.
 	Collection string `protobuf:"bytes,50,opt,name=collection,proto3" json:"collection,omitempty"`
 	// 0 selects the ttl of the collection.
-	TtlSeconds    uint32 `protobuf:"varint,51,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	TtlSeconds uint32 `protobuf:"varint,51,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	// The ttl of the collection does not apply, so a ttl_seconds of 0 means no expiry. It needs the role admin.
+	HasExactTtl   bool `protobuf:"varint,52,opt,name=has_exact_ttl,json=hasExactTtl,proto3" json:"has_exact_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,13 +332,22 @@ func (x *AssignRequest) GetTtlSeconds() uint32 {
 	return 0
 }
 
+func (x *AssignRequest) GetHasExactTtl() bool {
+	if x != nil {
+		return x.HasExactTtl
+	}
+	return false
+}
+
 // AssignResponse holds between 1 and id_count ids.
 type AssignResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*AssignedRun         `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	ExpiresAtUnix int64                  `protobuf:"varint,2,opt,name=expires_at_unix,json=expiresAtUnix,proto3" json:"expires_at_unix,omitempty"`
 	// Set if the request had a collection or a ttl. Release 0.3.0 ignores both.
-	HonorsClass   bool `protobuf:"varint,50,opt,name=honors_class,json=honorsClass,proto3" json:"honors_class,omitempty"`
+	HonorsClass bool `protobuf:"varint,50,opt,name=honors_class,json=honorsClass,proto3" json:"honors_class,omitempty"`
+	// As in the request. Release 0.4.0 ignores that field.
+	HasExactTtl   bool `protobuf:"varint,51,opt,name=has_exact_ttl,json=hasExactTtl,proto3" json:"has_exact_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,13 @@ func (x *AssignResponse) GetExpiresAtUnix() int64 {
 func (x *AssignResponse) GetHonorsClass() bool {
 	if x != nil {
 		return x.HonorsClass
+	}
+	return false
+}
+
+func (x *AssignResponse) GetHasExactTtl() bool {
+	if x != nil {
+		return x.HasExactTtl
 	}
 	return false
 }
@@ -3492,7 +3510,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xa0\x01\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xc4\x01\n" +
 	"\rAssignRequest\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\rR\aidCount\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\rR\n" +
@@ -3502,11 +3520,13 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"collection\x182 \x01(\tR\n" +
 	"collection\x12\x1f\n" +
 	"\vttl_seconds\x183 \x01(\rR\n" +
-	"ttlSeconds\"\x8d\x01\n" +
+	"ttlSeconds\x12\"\n" +
+	"\rhas_exact_ttl\x184 \x01(\bR\vhasExactTtl\"\xb1\x01\n" +
 	"\x0eAssignResponse\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.smalti.protocol.AssignedRunR\x04runs\x12&\n" +
 	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\x12!\n" +
-	"\fhonors_class\x182 \x01(\bR\vhonorsClass\"\xe9\x01\n" +
+	"\fhonors_class\x182 \x01(\bR\vhonorsClass\x12\"\n" +
+	"\rhas_exact_ttl\x183 \x01(\bR\vhasExactTtl\"\xe9\x01\n" +
 	"\vAssignedRun\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\rR\bfirstKey\x12\x12\n" +

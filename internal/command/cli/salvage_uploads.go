@@ -185,13 +185,11 @@ func (u *salvageUploader) selectStore(record salvage.Record, remaining time.Dura
 		return nil, fmt.Errorf("collection %q %w", record.Collection, collection.ErrUnknown)
 	case record.IsPrivate && !settings.IsPrivate:
 		return nil, fmt.Errorf("it is private, but collection %q of this cluster is public", record.Collection)
-	case record.ExpiresAt == 0 && settings.TtlSeconds != 0:
-		return nil, fmt.Errorf("it has no expiry, but collection %q has a ttl; remove that for the upload, with smalti admin collection set", record.Collection)
 	case record.ExpiresAt == 0:
-		return u.store.WithCollection(settings.Name), nil
+		return u.store.WithCollection(settings.Name).WithExactTTL(0), nil
 	}
-	ttl, err := collection.SelectRemainingTTL(remaining, collection.Class{TTLSeconds: record.TTLSeconds}.TTL(), settings)
-	return u.store.WithCollection(settings.Name).WithTTL(ttl), err
+	ttl := collection.RoundRemainingTTL(remaining, collection.Class{TTLSeconds: record.TTLSeconds}.TTL())
+	return u.store.WithCollection(settings.Name).WithExactTTL(ttl), nil
 }
 
 func uploadSalvagedContent(ctx context.Context, store *client.Client, path string, record salvage.Record) (id string, err error) {

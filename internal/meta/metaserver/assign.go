@@ -31,9 +31,10 @@ type assignRequest struct {
 	idCount, batchCount uint32
 	// rack, unless empty, must have a replica of the volume.
 	rack string
-	// collection and ttlSeconds are as in protocol.AssignRequest.
-	collection string
-	ttlSeconds uint32
+	// collection, ttlSeconds and hasExactTTL are as in protocol.AssignRequest.
+	collection  string
+	ttlSeconds  uint32
+	hasExactTTL bool
 	// resolveClass sets these two.
 	class            collection.Class
 	minExpiresAtUnix int64
@@ -132,12 +133,15 @@ func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypoo
 }
 
 // checkAssigner enforces the caller's limits, and keeps all but its owners from writing to a reserved collection.
-func checkAssigner(ctx context.Context, collectionName string) error {
+func checkAssigner(ctx context.Context, request *protocol.AssignRequest) error {
 	caller, err := rpc.IdentifyCaller(ctx)
 	if err != nil {
 		return err
 	}
-	requiredRole := rpc.RoleAssigner
+	if request.HasExactTtl && caller.Role < rpc.RoleAdmin {
+		return rpc.Errorf(rpc.PermissionDenied, "has_exact_ttl needs the role %s; %s has the role %s", rpc.RoleAdmin, caller.Name, caller.Role)
+	}
+	collectionName, requiredRole := request.Collection, rpc.RoleAssigner
 	if collectionName == protocol.IndexCollection {
 		requiredRole = rpc.RoleNode
 	} else if collection.IsReserved(collectionName) {
@@ -150,7 +154,7 @@ func checkAssigner(ctx context.Context, collectionName string) error {
 }
 
 func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignRequest) (*protocol.AssignResponse, error) {
-	if err := checkAssigner(ctx, request.Collection); err != nil {
+	if err := checkAssigner(ctx, request); err != nil {
 		return nil, err
 	}
 	batchCount := max(1, request.BatchCount)
@@ -158,12 +162,13 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))
 	runs, expiresAt, err := s.assign(ctx, nil, assignRequest{
 		idCount: idCount, batchCount: batchCount, rack: request.Rack, collection: request.Collection, ttlSeconds: request.TtlSeconds,
+		hasExactTTL: request.HasExactTtl,
 	})
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.AssignResponse{Runs: make([]*protocol.AssignedRun, len(runs)), ExpiresAtUnix: expiresAt.Unix()}
-	response.HonorsClass = request.Collection != "" || request.TtlSeconds != 0
+	response.HonorsClass, response.HasExactTtl = request.Collection != "" || request.TtlSeconds != 0, request.HasExactTtl
 	for index, run := range runs {
 		assigned := &protocol.AssignedRun{
 			Volume: run.Volume, FirstKey: run.FirstKey, Locations: run.Locations, Macs: make([]uint64, run.IDCount),

@@ -129,7 +129,9 @@ func (r linearizableRead) resolveClass(ctx context.Context, request *assignReque
 	if err != nil {
 		return err
 	}
-	if request.class, err = collection.SelectClass(settings, request.ttlSeconds); err != nil {
+	if request.hasExactTTL {
+		request.class = collection.Class{Collection: settings.Name, IsPrivate: settings.IsPrivate, TTLSeconds: request.ttlSeconds}
+	} else if request.class, err = collection.SelectClass(settings, request.ttlSeconds); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	if request.class.TTLSeconds != 0 {
