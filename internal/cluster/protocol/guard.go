@@ -16,9 +16,9 @@ import (
 
 const (
 	// maxGuardAttemptCount bounds the attempts of a command that concurrent commands overtake.
-	maxGuardAttemptCount = 1000
-	// maxGuardBackoff bounds the random delay before the second attempt, and each later one.
-	maxGuardBackoff    = 10 * time.Millisecond
+	maxGuardAttemptCount = 100
+	// guardBackoffStep is what each attempt adds to the maximum of the random delay before the next.
+	guardBackoffStep   = 20 * time.Millisecond
 	staleCommandFormat = "the command has not taken effect, because other admin commands have raised the revision to %d"
 )
 
@@ -44,7 +44,11 @@ func CallGuarded(ctx context.Context, request GuardedRequest, baseRevision uint6
 		if rpc.CodeOf(err) != rpc.Conflict || attemptCount == maxGuardAttemptCount {
 			return err
 		}
-		if _, scanErr := fmt.Sscanf(err.Error(), staleCommandFormat, &baseRevision); scanErr != nil || !async.Sleep(ctx, rand.N(maxGuardBackoff)) {
+		if _, scanErr := fmt.Sscanf(err.Error(), staleCommandFormat, &baseRevision); scanErr != nil {
+			return err
+		}
+		// A delay outdates the revision, so only every second attempt has one.
+		if attemptCount%2 == 0 && !async.Sleep(ctx, rand.N(time.Duration(attemptCount)*guardBackoffStep)) {
 			return err
 		}
 	}

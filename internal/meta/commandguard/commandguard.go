@@ -163,6 +163,12 @@ func newOutcome(response proto.Message, err error) *metadata.CommandOutcome {
 	return outcome
 }
 
+// HasGuard reports whether the log will refuse the handler's command after any other admin command.
+func HasGuard(ctx context.Context) bool {
+	c, _ := ctx.Value(callKey{}).(call)
+	return c.guard != nil
+}
+
 // WithResponse makes Propose record response, as it is then, with its command.
 // A repetition then gets it without a call of the handler.
 func WithResponse(ctx context.Context, response proto.Message) context.Context {

@@ -7,6 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -38,6 +39,9 @@ func (s *Server) serveChangeNamedTokens(ctx context.Context, change *protocol.Na
 		if scope := auth.Scope(created.Scope); len(created.Collections) > 0 && scope != auth.ScopeAssign && scope != auth.ScopeAPI {
 			return nil, rpc.Errorf(rpc.InvalidArgument, "a token with scope %q cannot be limited to collections, expected scope %q or %q", scope, auth.ScopeAssign, auth.ScopeAPI)
 		}
+	}
+	if commandguard.HasGuard(ctx) { // A second base revision would only make concurrent commands fail more often.
+		change.BaseRevision = s.state.Collections().Find("").Revision
 	}
 	if err := s.configureCollection(ctx, &protocol.ConfigureCollectionRequest{TokenChange: change}); err != nil {
 		return nil, err
