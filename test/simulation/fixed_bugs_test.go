@@ -85,4 +85,8 @@ var fixedBugs = []fixedBug{
 		insertAfter("volume/upload/upload.go", "detail := strings.Join(causes, \"; \")", "; if HAS_BUG && count(protocol.Vote_VOTE_CONFLICT) >= 2 { return errConflict }"),
 		insertBefore("volume/volumeserver/files.go", `if HAS_BUG { return nil, rpc.Errorf(rpc.Gone, "%v", err) };`, `return nil, rpc.Errorf(rpc.Sealed, "%v: %s", err,`),
 		insertBefore("meta/metaserver/http.go", `if HAS_BUG { return rpc.Errorf(rpc.Gone, "file %s was deleted with its volume", id) };`, `return rpc.Errorf(rpc.Sealed, "the volume of file`)),
+	newBug("rolled-back-index-serves", "outdated index",
+		insertBefore("index/indexnode/history.go", "if HAS_BUG { return nil };", "if r.node.config.Archive == nil {")),
+	newBug("index-archive-stops", "outdated index",
+		insertBefore("index/indexnode/archiver.go", "if HAS_BUG { return rank > 0 };", "interval := max(getMaintenanceInterval(state)")),
 }

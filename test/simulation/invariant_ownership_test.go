@@ -31,7 +31,7 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		return err
 	})
 	mayHaveOrphans := s.index.hasUnauditedRestore || previous != nil && report.OrphanCount > 0 && report.OrphanCount <= s.countLateFiles(previous)
-	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.hasUnauditedRestore && !s.index.mayHaveLostFiles {
+	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.mayHaveLostFiles {
 		return fmt.Errorf("the audit reports %v", report)
 	}
 	if s.index.hasUnauditedRestore {
