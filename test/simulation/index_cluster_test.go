@@ -62,6 +62,8 @@ type nameIndex struct {
 	lastUpload *resumableUpload
 	// hasUnauditedRestore permits the next audit to find damaged objects and orphans.
 	hasUnauditedRestore bool
+	// keptOrphanCount is the number of orphans that the last audit could not delete, because its listing was incomplete.
+	keptOrphanCount uint64
 	// restoreAudit is nil before the first audit that follows a restore.
 	restoreAudit *restoreAudit
 	// mayHaveLostFiles is set once two volume servers were lost together.

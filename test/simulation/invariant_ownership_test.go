@@ -30,7 +30,7 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		}
 		return err
 	})
-	mayHaveOrphans := s.index.hasUnauditedRestore || previous != nil && report.OrphanCount > 0 && report.OrphanCount <= s.countLateFiles(previous)
+	mayHaveOrphans := s.index.hasUnauditedRestore || previous != nil && report.OrphanCount > 0 && report.OrphanCount <= s.index.keptOrphanCount+s.countLateFiles(previous)
 	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.mayHaveLostFiles {
 		return fmt.Errorf("the audit reports %v", report)
 	}
@@ -40,7 +40,9 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 			s.sendS3(http.MethodDelete, strings.TrimPrefix(name, bucketName+"/"), nil, nil)
 		}
 	}
-	if mayHaveOrphans && report.OrphanCount > 0 {
+	if s.index.keptOrphanCount = 0; !report.IsListingComplete {
+		s.index.keptOrphanCount = report.OrphanCount
+	} else if report.OrphanCount > 0 {
 		if err := s.runAdmin(time.Minute, "index audit --delete-orphans=%s", report.OrphanConfirmation); err != nil {
 			return err
 		}
@@ -88,18 +90,20 @@ func callIndex[Request, Response any](s *simulation, procedure rpc.Procedure[Req
 	return response, err
 }
 
-// findRestorePoint returns the first line of "smalti admin index restore-points".
+// findRestorePoint is "smalti admin index restore-points --newest". With an unavailable file, it returns both the best point and an error.
 func (s *simulation) findRestorePoint() (point archive.Point, err error) {
-	var catalog archive.Catalog
+	var files []archive.File
 	s.runUnlocked(func() {
-		catalog, err = archive.LoadCatalog(context.Background(), clusterfiles.NewArchiveStorage(s.goClient))
+		if err = (clusterfiles.Content{Cluster: s.goClient}).CheckArchiveConfirmed(context.Background()); err == nil {
+			files, err = clusterfiles.NewArchiveStorage(s.goClient).ListFiles(context.Background())
+		}
 	})
-	for _, history := range catalog {
+	for _, history := range archive.NewCatalog(files) {
 		if last := history.Summarize(); last.Sequence > 0 {
 			point = last.Point
 		}
 	}
-	return point, err
+	return point, cmp.Or(err, archive.CheckAvailable(files))
 }
 
 // waitUntilArchived writes an object, since the archive omits the last reports of the clocks.
@@ -116,9 +120,9 @@ func (s *simulation) waitUntilArchived() {
 	})
 	s.waitUntilResolved(func() error {
 		point, err := s.findRestorePoint()
-		if err == nil && (point.HistoryID != current.State.HistoryId || point.Sequence < current.Sequence) {
-			return fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence)
+		if point.HistoryID != current.State.HistoryId || point.Sequence < current.Sequence {
+			return errors.Join(fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence), err)
 		}
-		return err
+		return nil
 	})
 }

@@ -58,7 +58,8 @@ func (c *auditIndexCommand) Run(ctx context.Context, s *adminSession) error {
 	case report.LostFileCount > 0:
 		return fmt.Errorf("%d files are lost; upload the damaged objects again, or delete them", report.LostFileCount)
 	case report.OrphanCount > 0 && report.OrphanConfirmation == "":
-		return fmt.Errorf(`%d files have no owner; they can be deleted once no volume disk is absent, and all index nodes are upgraded`, report.OrphanCount)
+		return fmt.Errorf(`%d files have no owner; they can be deleted once all index nodes are upgraded, and no volume disk is absent `+
+			`(see "smalti status"; if that is healthy, "smalti admin recover --declare-loss" gives up the skipped volume ids)`, report.OrphanCount)
 	case report.OrphanCount > 0:
 		return fmt.Errorf(`%d files have no owner; "smalti admin index audit --delete-orphans %s" deletes them`, report.OrphanCount, report.OrphanConfirmation)
 	}

@@ -87,12 +87,16 @@ func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, er
 
 func (r *replica) commitReport(ctx context.Context) error {
 	config := &r.node.config
-	command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), time.Now())
+	now, err := r.readClock(ctx)
+	if err != nil {
+		return err
+	}
+	command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), now)
 	command.GetReportNode().Report.Settings = config.Settings
 	if !r.hasMajority() {
 		r.outageEndTime.Store(new(time.Now()))
 	}
-	_, err := r.commitCommand(ctx, command)
+	_, err = r.commitCommand(ctx, command)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -46,6 +47,8 @@ type Config struct {
 	Settings *schema.Settings
 	// Files may be nil, in which case the garbage stays queued.
 	Files Files
+	// HaveClocksReached tells whether the clocks of other hosts have reached a time. Without it, every step of the node's clock is reported.
+	HaveClocksReached func(context.Context, time.Time) (bool, error)
 	// IsFinalized reports whether the metadata is known to have version.MaxCluster. It is nil for an index without a cluster.
 	IsFinalized func(context.Context) bool
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -22,12 +23,18 @@ type Node struct {
 	lastLog   atomic.Pointer[replog.Log]
 	isCopying atomic.Bool
 
+	// startTime is the origin of the monotonic clock.
+	startTime time.Time
+	clock     clockGuard
+	// clockProblem is why the node cannot report its clock, or nil.
+	clockProblem atomic.Pointer[error]
+
 	fetchedCommandCount, copiedCheckpointCount, deletedFileCount atomic.Uint64
 }
 
 // New returns a node that refuses requests until Run has started it.
 func New(config Config) *Node {
-	n := &Node{config: config.withDefaults()}
+	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	n.server.Store(n.newServer())
 	return n
 }

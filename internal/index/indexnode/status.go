@@ -76,6 +76,9 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if status := r.log.Status(); status.Problem != "" || !status.Voting {
 		return rpc.Errorf(rpc.Unavailable, "%s", cmp.Or(status.Problem, `the node does not vote yet: it recovers from a majority of its peers, or lacks "smalti bootstrap" in a new index`))
 	}
+	if err := n.clockProblem.Load(); err != nil {
+		return *err
+	}
 	return r.waitForWrites(ctx, nil)
 }
 

@@ -21,6 +21,7 @@ import (
 type Server struct {
 	node  *indexnode.Node
 	files *client.Client
+	peers *rpc.Pool
 }
 
 var _ node.RPCService = (*Server)(nil)
@@ -33,10 +34,11 @@ func New(config indexnode.Config, metadataAddresses []string, environment node.E
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{files: files}
+	s := &Server{files: files, peers: environment.Peers}
 	config.Authorize, config.Peers, config.Logger = environment.AuthorizeConnection, environment.Peers, environment.Logger
 	config.Files, config.Archive = clusterfiles.Content{Cluster: files}, clusterfiles.NewArchiveStorage(files)
 	config.Audit, config.IsFinalized = environment.Audit, s.isFinalized
+	config.HaveClocksReached = s.haveClocksReached
 	s.node = indexnode.New(config)
 	registerMetrics(environment.Metrics, s.node)
 	return s, nil

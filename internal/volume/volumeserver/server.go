@@ -122,6 +122,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.registerProbe(environment.RPC, environment.Peers)
 	s.manager.RegisterRecovery()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
+	protocol.ReadClock.Handle(environment.RPC, serveClock)
 	return s, nil
 }
 

@@ -1,0 +1,89 @@
+package indexnode
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// maxClockStep is the largest step of the wall clock that needs no witness.
+	maxClockStep = time.Minute
+	// witnessInterval is how long a wall clock stays refuted before the witnesses are asked again.
+	witnessInterval = 5 * time.Second
+)
+
+// clockReading has both clocks of a node. monotonic has an arbitrary origin.
+type clockReading struct {
+	wall      time.Time
+	monotonic time.Duration
+}
+
+// clockGuard keeps a step of the wall clock out of the log time, which never decreases and expires objects.
+// It is not safe for concurrent use.
+type clockGuard struct {
+	// trusted is the last reading that was reported as it is, or zero.
+	trusted clockReading
+	// refutedUntil is a monotonic time.
+	refutedUntil time.Duration
+}
+
+// chooseTime returns the time to report. hasReached tells whether the clocks of other hosts have reached a time.
+func (g *clockGuard) chooseTime(
+	ctx context.Context, now clockReading, logTime time.Time, hasReached func(context.Context, time.Time) (bool, error),
+) (time.Time, error) {
+	expected, canExtrapolate := logTime, !g.trusted.wall.IsZero()
+	if canExtrapolate {
+		expected = g.trusted.wall.Add(now.monotonic - g.trusted.monotonic)
+	}
+	step := now.wall.Sub(expected)
+	isTrusted := step.Abs() <= maxClockStep
+	if !isTrusted && now.monotonic >= g.refutedUntil {
+		// The clock may have been corrected, or the host stopped or suspended. The witnesses are then not on the side that it came from.
+		boundary := now.wall.Add(maxClockStep)
+		if step > 0 {
+			boundary = now.wall.Add(-maxClockStep)
+		}
+		isReached, err := hasReached(ctx, boundary)
+		if err != nil {
+			return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clock of this index node has moved by %v, which needs a volume server's confirmation: %v", step, err)
+		}
+		if isTrusted = isReached == (step > 0); !isTrusted {
+			g.refutedUntil = now.monotonic + witnessInterval
+		}
+	}
+	switch {
+	case isTrusted:
+		g.trusted = now
+		return now.wall, nil
+	case !canExtrapolate:
+		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clock of this index node differs by over %v from those of the volume servers", maxClockStep)
+	default:
+		return expected, nil
+	}
+}
+
+// readClock returns the time for the node's next report. The calls must not overlap.
+func (r *replica) readClock(ctx context.Context) (time.Time, error) {
+	node := r.node
+	state, err := r.readState()
+	if err != nil {
+		return time.Time{}, err
+	}
+	now := time.Now()
+	if node.config.HaveClocksReached == nil {
+		return now, nil
+	}
+	logTime := time.UnixMilli(state.TimeMs)
+	if state.TimeMs == 0 { // A new index has nothing to expire.
+		logTime = now
+	}
+	reported, err := node.clock.chooseTime(ctx, clockReading{now.Round(0), now.Sub(node.startTime)}, logTime, node.config.HaveClocksReached)
+	if err != nil {
+		node.clockProblem.Store(&err)
+	} else {
+		node.clockProblem.Store(nil)
+	}
+	return reported, err
+}

@@ -1,0 +1,46 @@
+package indexnode
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockStepEntersTheLogOnlyWithWitnesses(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	origin := time.Unix(1_800_000_000, 0)
+	// The durations are relative to origin. The witnesses do not answer if their time is 0, and an expected time of 0 is a refusal.
+	type step struct{ monotonic, wall, logTime, witnessTime, expected time.Duration }
+	first := step{time.Second, time.Second, 0, 0, time.Second}
+	for name, steps := range map[string][]step{
+		"a wrong step is ignored until its correction": {
+			first, {2 * time.Second, year, time.Second, 2 * time.Second, 2 * time.Second},
+			{time.Hour, year, time.Hour, time.Hour, time.Hour}, {2 * time.Hour, 2 * time.Hour, time.Hour, 0, 2 * time.Hour},
+		},
+		"a backward step is ignored":                 {first, {time.Hour, -year, time.Second, time.Hour, time.Hour}},
+		"a backward correction counts":               {first, {2 * time.Second, -year, time.Second, -year, -year}},
+		"a suspension counts":                        {first, {2 * time.Second, time.Hour, time.Second, time.Hour, time.Hour}},
+		"a step without an answer is refused":        {first, {2 * time.Second, time.Hour, time.Second, 0, 0}},
+		"an outage of the peers needs no witness":    {first, {time.Hour, time.Hour, time.Second, 0, time.Hour}},
+		"a start after an outage counts":             {{time.Second, time.Hour, 0, time.Hour, time.Hour}},
+		"a start with a wrong clock reports nothing": {{time.Second, year, 0, time.Second, 0}, {2 * time.Second, 2 * time.Second, 0, 0, 2 * time.Second}},
+	} {
+		var guard clockGuard
+		for index, s := range steps {
+			reported, err := guard.chooseTime(t.Context(), clockReading{origin.Add(s.wall), s.monotonic}, origin.Add(s.logTime),
+				func(_ context.Context, minTime time.Time) (bool, error) {
+					if s.witnessTime == 0 {
+						return false, errors.New("no answer")
+					}
+					return !origin.Add(s.witnessTime).Before(minTime), nil
+				})
+			require.Equal(t, s.expected == 0, err != nil, "%s, step %d: %v", name, index, err)
+			if err == nil {
+				require.Equal(t, s.expected, reported.Sub(origin), "%s, step %d", name, index)
+			}
+		}
+	}
+}
