@@ -18,11 +18,13 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/capture"
 	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
+	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/restore"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -302,4 +304,24 @@ func TestDeletedSinceKeepsTheExpiryAfterTheCollectionsTTLWasLowered(t *testing.T
 		require.NoError(t, err)
 		require.InDelta(t, expected.Seconds(), export.Description.Class.GetTtlSeconds(), expected.Seconds()/10)
 	}
+}
+
+func TestRestoreFollowsAResumableUpload(t *testing.T) {
+	t.Parallel()
+	s, objects, saved := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil), savedObjects{}
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s.connectToS3(s).putObject(saved, "/photos/cat.jpg", 1000)
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	index, err := indexcopy.Connect(t.Context(), restored.store)
+	require.NoError(t, err)
+	defer index.Close()
+	cluster.WaitUntil(t, waitTimeout, "the index has raised its version", func() bool {
+		state, err := index.ReadState(t.Context())
+		return err == nil && state.ClusterVersion > schema.BaseVersion
+	})
+	header := http.Header{"Tus-Resumable": {"1.0.0"}, "Upload-Length": {"5"}, "Content-Type": {"application/offset+octet-stream"}}
+	status, body := cluster.SendRequest(http.MethodPost, restored.Gateways[0].URL("/files/"), header, "photo")
+	require.Equal(t, http.StatusCreated, status, body)
+	require.NoError(t, restored.restoreFrom(s.backUpTo(objects), false))
+	restored.connectToS3(restored).requireObjects(saved)
 }

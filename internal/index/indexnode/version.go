@@ -3,6 +3,7 @@ package indexnode
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
@@ -10,11 +11,15 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
+// versionPollInterval lets a new index raise its version before its first requests.
+const versionPollInterval = 20 * time.Millisecond
+
 // raiseVersion returns once the index has version.MaxCluster. That ends the rollback of its nodes, so it waits for the metadata's finalize.
 func (r *replica) raiseVersion(ctx context.Context) error {
 	const target = uint32(version.MaxCluster)
+	command := schema.NewCommand(&schema.Command_RaiseVersion{RaiseVersion: &schema.RaiseVersion{ClusterVersion: target}})
 	isTooOld := func(node *schema.NodeReport) bool { return node.MaxClusterVersion < target }
-	for async.Sleep(ctx, names.ReportInterval) {
+	for async.Sleep(ctx, versionPollInterval) {
 		state, err := r.readState()
 		if err != nil || state.ClusterVersion >= target {
 			return err
@@ -22,8 +27,8 @@ func (r *replica) raiseVersion(ctx context.Context) error {
 		if len(state.Nodes) == 0 || slices.ContainsFunc(state.Nodes, isTooOld) {
 			continue
 		}
-		if isFinalized := r.node.config.IsFinalized; isFinalized == nil || isFinalized(ctx) {
-			r.commitMaintenance(ctx, schema.NewCommand(&schema.Command_RaiseVersion{RaiseVersion: &schema.RaiseVersion{ClusterVersion: target}}))
+		if isFinalized := r.node.config.IsFinalized; isFinalized != nil && !isFinalized(ctx) || !r.commitMaintenance(ctx, command) {
+			async.Sleep(ctx, names.ReportInterval)
 		}
 	}
 	return nil

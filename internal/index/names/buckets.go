@@ -1,6 +1,9 @@
 package names
 
-import "github.com/mosaic-lens/smalti/internal/index/schema"
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
 
 type cachedBucket struct {
 	schema.Bucket
@@ -40,7 +43,7 @@ func (v *view) readBucketConfig(id uint64) *schema.BucketConfig {
 // startHistory starts the archive of a new index. After a restore, reportNode does that.
 func (t *transaction) startHistory() {
 	if t.state.HistoryId == 0 && t.state.ParentHistoryId == 0 {
-		t.state.HistoryId = t.state.TimeMs
+		t.state.HistoryId, t.state.HasHadNoBucket = t.state.TimeMs, t.state.ClusterVersion >= uint32(version.Cluster5)
 	}
 }
 
@@ -51,6 +54,7 @@ func (t *transaction) createBucket(operation *schema.CreateBucket, result *schem
 		return schema.Status_ALREADY_EXISTS
 	}
 	t.startHistory()
+	t.state.HasHadNoBucket = false
 	id := t.issueID()
 	t.writeRow(nameKey, &schema.BucketName{BucketId: id})
 	t.writeRow(makeBucketKey(id), &schema.Bucket{Id: id, Name: operation.Name, Region: operation.Region, Version: id, CreateTimeMs: t.state.TimeMs})

@@ -138,7 +138,7 @@ func (t *transaction) loadRows(operation *schema.LoadRows) schema.Status {
 	switch {
 	case state.LoadId == operation.LoadId && !state.IsLoading:
 		return schema.Status_ALREADY_FINISHED
-	case state.LoadId != operation.LoadId && (state.HistoryId != 0 || state.ParentHistoryId != 0):
+	case state.LoadId != operation.LoadId && !state.HasHadNoBucket && (state.HistoryId != 0 || state.ParentHistoryId != 0):
 		return schema.Status_ALREADY_EXISTS
 	}
 	for _, row := range operation.Rows {
@@ -147,7 +147,8 @@ func (t *transaction) loadRows(operation *schema.LoadRows) schema.Status {
 		}
 	}
 	if state.LoadId != operation.LoadId {
-		state.LoadId, state.HistoryId, state.LastId = operation.LoadId, state.TimeMs, max(state.LastId, operation.LastId)+restoreIDGap
+		t.startHistory()
+		state.LoadId, state.HasHadNoBucket, state.LastId = operation.LoadId, false, max(state.LastId, operation.LastId)+restoreIDGap
 	}
 	isVersion5 := state.ClusterVersion >= uint32(version.Cluster5)
 	if isVersion5 { // The first operation precedes the download of the backup's state.

@@ -299,10 +299,12 @@ type State struct {
 	// The history that was restored, or 0.
 	ParentHistoryId int64 `protobuf:"varint,11,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
 	// As in the first LoadRows, or 0.
-	LoadId        uint64 `protobuf:"fixed64,20,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
-	IsLoading     bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoadId    uint64 `protobuf:"fixed64,20,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	IsLoading bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// From cluster version 5 on: a resumable upload has started the history, and no bucket was created or loaded since.
+	HasHadNoBucket bool `protobuf:"varint,22,opt,name=has_had_no_bucket,json=hasHadNoBucket,proto3" json:"has_had_no_bucket,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -422,6 +424,13 @@ func (x *State) GetLoadId() uint64 {
 func (x *State) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
+	}
+	return false
+}
+
+func (x *State) GetHasHadNoBucket() bool {
+	if x != nil {
+		return x.HasHadNoBucket
 	}
 	return false
 }
@@ -2318,7 +2327,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xd3\x03\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xfe\x03\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2335,7 +2344,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\x12\x17\n" +
 	"\aload_id\x18\x14 \x01(\x06R\x06loadId\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\x15 \x01(\bR\tisLoading\"\x8b\x01\n" +
+	"is_loading\x18\x15 \x01(\bR\tisLoading\x12)\n" +
+	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +
