@@ -8,7 +8,7 @@
 
 **Fix.** A tag or text has at most 32 KiB, and an element 8 attributes. A request reserves an estimate for its decoded body or its long page until it ends. A cached configuration is counted, is not cached while memory is short, and is removed after a second.
 
-**Failed attempts.** None.
+**Failed attempts.** The RSS of a gateway with slow tus clients is unchanged: with a limit of 64 MiB and 1,000 clients, it rose from 66 to 208 MiB in one run on a busy machine. A profile showed no uncounted parts: 29 MiB of live heap beside `gc-headroom`, and 14 MiB of stacks.
 
 **Tests.** `memory_test.go` in `internal/api/s3`.
 
