@@ -129,3 +129,22 @@ func TestVolumesAreCopiedAlthoughTheIndexFails(t *testing.T) {
 	_, err = openSource(t.Context(), objects)
 	require.ErrorIs(t, err, repository.ErrNoBackup)
 }
+
+// Without volume servers, the archive can neither advance nor be read.
+func TestIndexIsSavedWithoutItsArchive(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, cluster.Options{HasIndex: true})
+	bucket := s.connectToS3(s)
+	bucket.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	cluster.Kill(s.VolumeServers...)
+	// The metadata of these empty objects takes two pages.
+	var expected []string
+	for index := range 700 {
+		expected = append(expected, fmt.Sprintf("%03d", index))
+		bucket.requireStatus(http.StatusOK, http.MethodPut, "/photos/"+expected[index], nil, "X-Amz-Meta-Text", strings.Repeat("a", 1900))
+	}
+	objects := targettest.NewMemory(nil)
+	require.Greater(t, len(requireBackup(t, s.newBackupConfig(objects)).Index.Files), 1)
+	source := requireVerified(t, objects)
+	require.Equal(t, expected, listPointNames(t, source, indexcopy.GetCurrentPoint(source.Manifest.Index)))
+}

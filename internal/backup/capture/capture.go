@@ -119,7 +119,8 @@ func checkComplete(manifest *repository.Manifest) error {
 	if manifest.Omission == "" {
 		return nil
 	}
-	return rpc.Errorf(rpc.Unavailable, `backup %d may lack saved files, since %s; it has all others, and neither erases nor confirms anything; see "smalti status"`,
+	return rpc.Errorf(rpc.Unavailable, `backup %d may lack saved files, since %s; it has all others, and neither erases nor confirms anything; `+
+		`see "smalti status"; if that is healthy, a rebuild or a restart has skipped volume ids, and "smalti admin recover --declare-loss" gives them up`,
 		manifest.Generation, manifest.Omission)
 }
 

@@ -3,6 +3,7 @@ package indexcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 
 const (
 	// archiveTimeout covers a change of the node that archives.
-	archiveTimeout      = 5 * time.Minute
+	archiveTimeout      = 20 * time.Second
+	exportPageTimeout   = 15 * time.Second
 	archivePollInterval = 250 * time.Millisecond
 	maxConcurrentFiles  = 8
 )
@@ -46,38 +48,50 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 	if err := h.Renew(ctx); err != nil {
 		return nil, err
 	}
-	storage := clusterfiles.NewArchiveStorage(h.index.cluster)
-	point, err := waitForArchive(ctx, storage, archive.Point{HistoryID: state.HistoryId, Sequence: state.Sequence})
+	point, files, err := h.index.copyArchive(ctx, config, archive.Point{HistoryID: state.HistoryId, Sequence: state.Sequence})
+	if archiveErr := err; err != nil && ctx.Err() == nil {
+		// The archive stops in a full cluster, and its volumes may be unavailable.
+		if point, files, err = h.index.copyCheckpoint(ctx, config); err != nil {
+			err = errors.Join(archiveErr, err)
+		}
+	}
+	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, Sequence: point.Sequence}}, files
+	return saved, err
+}
+
+// copyArchive stores those files of a restore point from minimum on that the repository lacks.
+func (i *Index) copyArchive(ctx context.Context, config SaveConfig, minimum archive.Point) (archive.Point, []*repository.IndexFile, error) {
+	storage := clusterfiles.NewArchiveStorage(i.cluster)
+	point, err := waitForArchive(ctx, storage, minimum)
 	if err != nil {
-		return nil, err
+		return point, nil, err
 	}
 	reader, err := archive.NewReader(ctx, storage, point)
 	if err != nil {
-		return nil, err
+		return point, nil, err
 	}
-	files := reader.ListFiles()
-	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, Sequence: point.Sequence}}, make([]*repository.IndexFile, len(files))
+	var files []*repository.IndexFile
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentFiles)
-	for index, file := range files {
-		saved.Files[index] = &repository.IndexFile{Name: file.Name, SourceId: file.ID.String()}
-		if stored := config.Stored[file.ID.String()]; stored.GetName() == file.Name {
-			saved.Files[index].Object = stored.Object
+	for _, file := range reader.ListFiles() {
+		copied := &repository.IndexFile{Name: file.Name, SourceId: file.ID.String()}
+		files = append(files, copied)
+		if stored := config.Stored[copied.SourceId]; stored.GetName() == file.Name {
+			copied.Object = stored.Object
+			continue
 		}
-		if stored := saved.Files[index]; stored.Object == nil {
-			group.Go(func() error {
-				content, err := storage.ReadFile(ctx, file.ID)
-				if err != nil {
-					return fmt.Errorf("read %s from the archive of the name index: %w", file.Name, err)
-				}
-				if stored.Object, err = config.Repository.WriteObject(ctx, repository.NewDataName(config.Generation, 0), content); err == nil {
-					config.OnFile(stored)
-				}
-				return err
-			})
-		}
+		group.Go(func() error {
+			content, err := storage.ReadFile(ctx, file.ID)
+			if err != nil {
+				return fmt.Errorf("read %s from the archive of the name index: %w", file.Name, err)
+			}
+			if copied.Object, err = config.Repository.WriteObject(ctx, repository.NewDataName(config.Generation, 0), content); err == nil {
+				config.OnFile(copied)
+			}
+			return err
+		})
 	}
-	return saved, group.Wait()
+	return point, files, group.Wait()
 }
 
 // ReadGarbageWatermark returns schema.QueryResult.GarbageWatermarkMs.

@@ -17,7 +17,7 @@ import (
 // checkpointIdleTimeout is how long a checkpoint outlives its last read.
 const checkpointIdleTimeout = time.Minute
 
-// transfer is what a replica keeps for one peer that catches up from it.
+// transfer is what a replica keeps for one peer that catches up from it, or for one export.
 type transfer struct {
 	mutex        sync.Mutex
 	cursor       journal.Cursor
@@ -30,9 +30,9 @@ type transfer struct {
 // lockTransfer returns the requester's transfer, with its mutex locked. It refuses a concurrent
 // request, so that retries do not accumulate behind a slow disk.
 func (r *replica) lockTransfer(requester *indexrpc.Requester) (*transfer, error) {
-	if expectedID := r.node.config.formatIndexID(); requester.GetClusterId() != expectedID || int64(requester.GetNodeIndex()) >= int64(len(r.transfers)) {
+	if expectedID := r.node.config.formatIndexID(); requester.GetClusterId() != expectedID || int64(requester.GetNodeIndex()) >= int64(len(r.node.config.Addresses)) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "requester is node %d of cluster %q, expected one of the %d nodes of %q",
-			requester.GetNodeIndex(), requester.GetClusterId(), len(r.transfers), expectedID)
+			requester.GetNodeIndex(), requester.GetClusterId(), len(r.node.config.Addresses), expectedID)
 	}
 	t := &r.transfers[requester.GetNodeIndex()]
 	if !t.mutex.TryLock() {
