@@ -27,7 +27,7 @@ type replica struct {
 	// appended wakes the applier.
 	appended              async.Signal
 	writeBytes, readBytes *semaphore.Weighted
-	transfers             []transfer // by requester
+	transfers             []transfer // by requester, and then those of exports
 
 	ownReport, majorityReport repeatedTask
 	// outageEndTime is when this node last tried to report after a gap. It is set before the first report.
@@ -57,7 +57,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		appended:   async.NewSignal(),
 		writeBytes: semaphore.NewWeighted(n.config.Limits.RequestBytes),
 		readBytes:  semaphore.NewWeighted(n.config.Limits.RequestBytes),
-		transfers:  make([]transfer, len(n.config.Addresses)),
+		transfers:  make([]transfer, len(n.config.Addresses)+maxExportCount),
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.runApplier(ctx) })

@@ -44,6 +44,7 @@ func (n *Node) newServer() *rpc.Server {
 	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))
 	indexrpc.ReadJournal.Handle(server, bindReplica(n, (*replica).readJournal))
 	indexrpc.ReadCheckpoint.Handle(server, bindReplica(n, (*replica).readCheckpoint))
+	indexrpc.ExportCheckpoint.Handle(server, bindReplica(n, (*replica).exportCheckpoint))
 	indexrpc.GetStatus.Handle(server, n.serveStatus)
 	return server
 }
