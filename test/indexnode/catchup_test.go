@@ -81,7 +81,10 @@ func TestCorruptNodeCompletesARestartedMajority(t *testing.T) {
 	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
 		w := startWorkload(t, s.client, 30*time.Millisecond)
 		s.waitUntilTrimmed(nil)
-		for _, h := range s.hosts {
+		// The sources must have every command of its log's snapshot, as the next test explains.
+		s.hosts[0].crashNode(vfs.DropUnsynced)
+		s.waitUntilTrimmed(s.hosts[0])
+		for _, h := range s.hosts[1:] {
 			h.crashNode(vfs.DropUnsynced)
 		}
 		require.Positive(t, damageFiles(t, s.hosts[0].disk, "/", "identity"))
@@ -92,6 +95,26 @@ func TestCorruptNodeCompletesARestartedMajority(t *testing.T) {
 		for _, h := range s.hosts[3:] {
 			h.startNode()
 		}
+		w.stopAndVerify()
+	})
+}
+
+// The corrupt node's log may have dropped commands that only its own state and the two absent nodes had. Three nodes have then failed.
+func TestCorruptNodeCatchesUpAfterAPowerLossOfAllNodes(t *testing.T) {
+	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
+		w := startWorkload(t, s.client, 30*time.Millisecond)
+		s.waitUntilTrimmed(nil)
+		for _, h := range s.hosts {
+			h.crashNode(vfs.DropUnsynced)
+		}
+		require.Positive(t, damageFiles(t, s.hosts[0].disk, "/", "identity"))
+		for _, h := range s.hosts[:3] {
+			h.startNode()
+		}
+		time.Sleep(5 * time.Second)
+		s.hosts[3].startNode()
+		s.client.selectNode(0).openSession(t)
+		s.hosts[4].startNode()
 		w.stopAndVerify()
 	})
 }
