@@ -13,7 +13,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // archiveDelay is an interval of the archiver, and its upload.
@@ -34,9 +33,19 @@ func (s *archivedSimulation) requireRefusal(duration time.Duration) {
 	}
 }
 
-// makeGarbage queues one file, which is due after a second.
+// joinProblems concatenates the problems of all nodes, since any majority of them may be the first to halt.
+func (s *archivedSimulation) joinProblems() (text string) {
+	for _, h := range s.hosts {
+		text += h.node.GetStatus().Problem + "\n"
+	}
+	return text
+}
+
+var garbageID = fileid.ID{Volume: 2, BatchCount: 1, MAC: 1}
+
+// makeGarbage queues garbageID, which is due after a second.
 func (s *archivedSimulation) makeGarbage() {
-	ids := [][]byte{schema.EncodeFileID(fileid.ID{Volume: 2, BatchCount: 1, MAC: 1})}
+	ids := [][]byte{schema.EncodeFileID(garbageID)}
 	_, err := s.client.openSession(s.t).submitBatch(s.t.Context(),
 		&schema.Operation{Kind: &schema.Operation_ChangeSettings{ChangeSettings: &schema.Settings{GarbageDelayMs: 1000}}},
 		&schema.Operation{Kind: &schema.Operation_ClaimFiles{ClaimFiles: &schema.ClaimFiles{FileIds: ids}}},
@@ -57,7 +66,7 @@ func TestCopiesFromBeforeAnArchivedWriteNeverServe(t *testing.T) {
 				s.requireRefusal(20 * time.Second)
 				s.storage.setFaults(storageFaults{})
 				s.requireRefusal(5 * time.Second)
-				require.ErrorContains(t, s.hosts[0].node.CheckReady(t.Context()), "has halted")
+				require.Contains(t, s.joinProblems(), "the archive has command")
 			})
 		})
 	}
@@ -89,7 +98,7 @@ func TestLongerLogWithOtherCommandsHalts(t *testing.T) {
 		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "archived"))
 		s.restartOnDisks(diverged)
 		s.requireRefusal(5 * time.Second)
-		require.Contains(t, s.hosts[0].node.GetStatus().Problem, "differs from that of the log")
+		require.Contains(t, s.joinProblems(), "differs from that of the log")
 	})
 }
 
@@ -180,23 +189,24 @@ func TestGarbageAndLagFollowTheArchive(t *testing.T) {
 func TestWriteAtTheEndOfAnOutageIsNotBackdated(t *testing.T) {
 	runSimulation(t, 1, 3, indexnode.Limits{}, func(t *testing.T, s *simulation) {
 		bucketID, writer := s.client.createBucket(t), s.client.openSession(t)
-		// Each outage ends at another point of the write's wait for the clocks.
-		for delay := time.Duration(0); delay < 600*time.Millisecond; delay += 50 * time.Millisecond {
-			s.hosts[1].crashNode(vfs.KeepUnsynced)
-			s.hosts[2].crashNode(vfs.KeepUnsynced)
-			time.Sleep(10 * time.Second)
-			startTime, command := time.Now(), writer.newBatch(newPut(bucketID, "photo", 1))
-			results := make(chan *schema.Result, 1)
-			go func() {
-				result, _ := callWithRetries(t.Context(), &client{nodes: []*rpc.Client{s.client.nodes[0]}}, indexrpc.Submit, command)
-				results <- result
-			}()
-			time.Sleep(delay)
-			s.hosts[1].startNode()
-			s.hosts[2].startNode()
-			result := <-results
-			require.Equal(t, schema.Status_OK, result.GetStatus())
-			require.WithinRange(t, time.UnixMilli(result.GetTimeMs()), startTime.Add(-time.Second), time.Now())
+		for _, h := range s.hosts[1:] {
+			h.crashNode(vfs.KeepUnsynced)
 		}
+		time.Sleep(2 * time.Minute)
+		// The two nodes vote at once, but report their clocks only after 3 s.
+		startTime := time.Now()
+		for _, h := range s.hosts[1:] {
+			h.config.HaveClocksReached = func(context.Context, time.Time) (bool, error) {
+				if time.Since(startTime) < 3*time.Second {
+					return false, errStorageDown
+				}
+				return true, nil
+			}
+			h.startNode()
+		}
+		result, err := callWithRetries(t.Context(), s.client, indexrpc.Submit, writer.newBatch(newPut(bucketID, "photo", 1)))
+		require.NoError(t, err)
+		require.Equal(t, schema.Status_OK, result.Status)
+		require.WithinRange(t, time.UnixMilli(result.TimeMs), startTime, time.Now())
 	})
 }
