@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -47,7 +49,7 @@ func (g *clockGuard) chooseTime(
 		}
 		isReached, err := hasReached(ctx, boundary)
 		if err != nil {
-			return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clock of this index node has moved by %v, which needs a volume server's confirmation: %v", step, err)
+			return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes have moved by %v, which needs a volume server's confirmation: %v", step, err)
 		}
 		if isTrusted = isReached == (step > 0); !isTrusted {
 			g.refutedUntil = now.monotonic + witnessInterval
@@ -58,7 +60,7 @@ func (g *clockGuard) chooseTime(
 		g.trusted = now
 		return now.wall, nil
 	case !canExtrapolate:
-		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clock of this index node differs by over %v from those of the volume servers", maxClockStep)
+		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes differ by over %v from those of the volume servers", maxClockStep)
 	default:
 		return expected, nil
 	}
@@ -66,24 +68,35 @@ func (g *clockGuard) chooseTime(
 
 // readClock returns the time for the node's next report. The calls must not overlap.
 func (r *replica) readClock(ctx context.Context) (time.Time, error) {
-	node := r.node
 	state, err := r.readState()
 	if err != nil {
 		return time.Time{}, err
 	}
-	now := time.Now()
-	if node.config.HaveClocksReached == nil {
-		return now, nil
-	}
-	logTime := time.UnixMilli(state.TimeMs)
-	if state.TimeMs == 0 { // A new index has nothing to expire.
-		logTime = now
-	}
-	reported, err := node.clock.chooseTime(ctx, clockReading{now.Round(0), now.Sub(node.startTime)}, logTime, node.config.HaveClocksReached)
+	reported, err := r.node.chooseReportTime(ctx, state)
 	if err != nil {
-		node.clockProblem.Store(&err)
+		r.node.clockProblem.Store(&err)
 	} else {
-		node.clockProblem.Store(nil)
+		r.node.clockProblem.Store(nil)
 	}
 	return reported, err
+}
+
+func (n *Node) chooseReportTime(ctx context.Context, state *schema.State) (time.Time, error) {
+	clockTime, err := n.readMajorityTime(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	now, logTime := time.Now(), time.UnixMilli(state.TimeMs)
+	if state.TimeMs == 0 { // A new index has nothing to expire.
+		logTime = clockTime
+	}
+	if hasReached := n.config.HaveClocksReached; hasReached != nil {
+		if clockTime, err = n.clock.chooseTime(ctx, clockReading{clockTime, now.Sub(n.startTime)}, logTime, hasReached); err != nil {
+			return time.Time{}, err
+		}
+	}
+	if names.AwaitsHistoryID(state) { // The id must not follow from the restored log time.
+		return clockTime, nil
+	}
+	return n.majorityClock.slewTime(clockTime, logTime, now), nil
 }

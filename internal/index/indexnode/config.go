@@ -47,6 +47,8 @@ type Config struct {
 	Settings *schema.Settings
 	// Files may be nil, in which case the garbage stays queued.
 	Files Files
+	// ReadWallClock is time.Now by default.
+	ReadWallClock func() time.Time
 	// HaveClocksReached tells whether the clocks of other hosts have reached a time. Without it, every step of the node's clock is reported.
 	HaveClocksReached func(context.Context, time.Time) (bool, error)
 	// IsFinalized reports whether the metadata is known to have version.MaxCluster. It is nil for an index without a cluster.
@@ -88,6 +90,9 @@ type Limits struct {
 }
 
 func (c Config) withDefaults() Config {
+	if c.ReadWallClock == nil {
+		c.ReadWallClock = time.Now
+	}
 	if c.FS == nil {
 		c.FS = vfs.OS{}
 	}

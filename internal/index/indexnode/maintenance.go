@@ -33,10 +33,16 @@ func getMaintenanceInterval(state *schema.State) time.Duration {
 // nodes that disagree about the shares lose only time.
 type workShare struct{ rank, nodeCount int }
 
+// computeWorkShare measures the age of each report against the node's own, so that a node that reports always has
+// a share. The log time may be far from all reports, since it does not follow a backward correction of the clocks.
 func computeWorkShare(state *schema.State, nodeIndex int) workShare {
+	if nodeIndex >= len(state.Nodes) {
+		return workShare{rank: -1}
+	}
 	var present []int
+	ownClockMs, maxAge := state.Nodes[nodeIndex].ClockMs, absenceIntervalCount*getMaintenanceInterval(state)
 	for index, report := range state.Nodes {
-		if age := time.Duration(state.TimeMs-report.ClockMs) * time.Millisecond; report.ClockMs > 0 && age.Abs() <= absenceIntervalCount*getMaintenanceInterval(state) {
+		if age := time.Duration(ownClockMs-report.ClockMs) * time.Millisecond; report.ClockMs > 0 && age.Abs() <= maxAge {
 			present = append(present, index)
 		}
 	}

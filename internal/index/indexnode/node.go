@@ -24,8 +24,9 @@ type Node struct {
 	isCopying atomic.Bool
 
 	// startTime is the origin of the monotonic clock.
-	startTime time.Time
-	clock     clockGuard
+	startTime     time.Time
+	clock         clockGuard
+	majorityClock majorityClock
 	// clockProblem is why the node cannot report its clock, or nil.
 	clockProblem atomic.Pointer[error]
 

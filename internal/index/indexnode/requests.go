@@ -39,6 +39,7 @@ func (n *Node) newServer() *rpc.Server {
 		responder.Go(func() { responder.Reply(submit(responder.Context(), command)) })
 	})
 	indexrpc.ReportClock.Handle(server, bindReplica(n, (*replica).reportClock))
+	indexrpc.ReadClock.Handle(server, n.serveClockReading)
 	indexrpc.Audit.Handle(server, bindReplica(n, (*replica).auditFiles))
 	indexrpc.CheckBootstrap.Handle(server, bindReplica(n, (*replica).checkBootstrap))
 	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))

@@ -33,6 +33,8 @@ func RegisterNodeList(server *rpc.Server, addresses []string) {
 var (
 	// ReportClock returns once the log has a recent report of the called node.
 	ReportClock = rpc.Declare[rpc.Bytes, rpc.Bytes](312, "IndexReportClock", rpc.RoleNode)
+	// ReadClock needs no majority.
+	ReadClock = rpc.Declare[rpc.Bytes, ClockReading](319, "IndexReadClock", rpc.RoleNode)
 	// CheckBootstrap fails with Conflict if the requester has been a member.
 	CheckBootstrap = rpc.Declare[Requester, rpc.Bytes](313, "IndexCheckBootstrap", rpc.RoleNode)
 )

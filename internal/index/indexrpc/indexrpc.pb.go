@@ -907,6 +907,59 @@ func (x *AuditResponse) GetOrphanConfirmation() string {
 	return ""
 }
 
+type ClockReading struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	WallUnixNanoseconds int64                  `protobuf:"varint,1,opt,name=wall_unix_nanoseconds,json=wallUnixNanoseconds,proto3" json:"wall_unix_nanoseconds,omitempty"`
+	// The last time of a majority that the node has read, advanced by its monotonic clock. It is 0 if there is none.
+	ExtrapolatedUnixNanoseconds int64 `protobuf:"varint,2,opt,name=extrapolated_unix_nanoseconds,json=extrapolatedUnixNanoseconds,proto3" json:"extrapolated_unix_nanoseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClockReading) GetWallUnixNanoseconds() int64 {
+	if x != nil {
+		return x.WallUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *ClockReading) GetExtrapolatedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.ExtrapolatedUnixNanoseconds
+	}
+	return 0
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
@@ -981,7 +1034,10 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x0fdamaged_objects\x18\x05 \x03(\tR\x0edamagedObjects\x12,\n" +
 	"\x12garbage_file_count\x18\x06 \x01(\x04R\x10garbageFileCount\x12.\n" +
 	"\x13is_listing_complete\x18\a \x01(\bR\x11isListingComplete\x12/\n" +
-	"\x13orphan_confirmation\x18\b \x01(\tR\x12orphanConfirmationB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\x13orphan_confirmation\x18\b \x01(\tR\x12orphanConfirmation\"\x86\x01\n" +
+	"\fClockReading\x122\n" +
+	"\x15wall_unix_nanoseconds\x18\x01 \x01(\x03R\x13wallUnixNanoseconds\x12B\n" +
+	"\x1dextrapolated_unix_nanoseconds\x18\x02 \x01(\x03R\x1bextrapolatedUnixNanosecondsB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once
@@ -996,7 +1052,7 @@ func file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexrpc_indexrpc_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(NodeStatus_Phase)(0),          // 0: smalti.indexrpc.NodeStatus.Phase
 	(*StatusRequest)(nil),          // 1: smalti.indexrpc.StatusRequest
@@ -1011,6 +1067,7 @@ var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(*NodeList)(nil),               // 10: smalti.indexrpc.NodeList
 	(*AuditRequest)(nil),           // 11: smalti.indexrpc.AuditRequest
 	(*AuditResponse)(nil),          // 12: smalti.indexrpc.AuditResponse
+	(*ClockReading)(nil),           // 13: smalti.indexrpc.ClockReading
 }
 var file_internal_index_indexrpc_indexrpc_proto_depIdxs = []int32{
 	0, // 0: smalti.indexrpc.NodeStatus.phase:type_name -> smalti.indexrpc.NodeStatus.Phase
@@ -1036,7 +1093,7 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexrpc_indexrpc_proto_rawDesc), len(file_internal_index_indexrpc_indexrpc_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,19 +33,38 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 	if len(state.Nodes) != int(command.NodeCount) {
 		return schema.Status_NODE_COUNT_MISMATCH
 	}
-	// A report may lower its node's clock. Otherwise the past jumps of several nodes would add up to a majority.
+	// A report counts until the node's next one, since it has the time of a majority of the clocks, which stays passed.
 	state.Nodes[command.NodeIndex] = command.Report
-	if timeMs := getMajorityTime(state.Nodes); timeMs > state.TimeMs {
-		if state.TimeMs = timeMs; state.HistoryId == 0 && state.ParentHistoryId != 0 {
-			state.HistoryId = timeMs
-		}
+	timeMs := getMajorityTime(state.Nodes)
+	if AwaitsHistoryID(state) {
+		state.HistoryId = chooseHistoryID(state, timeMs)
 	}
+	state.TimeMs = max(state.TimeMs, timeMs)
 	state.Holds = slices.DeleteFunc(state.Holds, func(hold *schema.Hold) bool { return hold.ExpireTimeMs <= state.TimeMs })
 	if settings := command.Report.Settings; settings != nil && hasMajority(state.Nodes, settings) {
 		state.Settings = newState().Settings
 		t.changeSettings(settings)
 	}
 	return schema.Status_OK
+}
+
+// AwaitsHistoryID reports whether state is restored, and the next reports decide its history id.
+func AwaitsHistoryID(state *schema.State) bool {
+	return state.HistoryId == 0 && state.ParentHistoryId != 0
+}
+
+// chooseHistoryID returns an id above that of the parent, or 0 if there is none yet. It depends on timeMs, the time
+// of the new reports, so that two restores of one point differ. The restored log time may be ahead of timeMs.
+func chooseHistoryID(state *schema.State, timeMs int64) int64 {
+	const periodMs = 24 * 60 * 60 * 1000
+	switch {
+	case state.ClusterVersion < uint32(version.Cluster5) && timeMs <= state.TimeMs, timeMs == 0:
+		return 0
+	case state.ClusterVersion < uint32(version.Cluster5), timeMs > state.ParentHistoryId:
+		return timeMs
+	default:
+		return state.ParentHistoryId + 1 + timeMs%periodMs
+	}
 }
 
 // hasMajority keeps the flags of one node, such as a short lifecycle day, from expiring anything.

@@ -1,0 +1,128 @@
+package indexnode
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/index/indexnode"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+)
+
+// clockSimulation has five nodes with adjustable wall clocks.
+type clockSimulation struct {
+	*simulation
+	t        *testing.T
+	offsets  [5]atomic.Int64
+	bucketID uint64
+}
+
+func runClockSimulation(t *testing.T, test func(*testing.T, *clockSimulation)) {
+	runSimulation(t, 1, 5, indexnode.Limits{MemtableBytes: 256 << 10, CacheBytes: 1 << 20}, func(t *testing.T, base *simulation) {
+		s := &clockSimulation{simulation: base, t: t}
+		for index, h := range s.hosts {
+			h.config.ReadWallClock = func() time.Time { return time.Now().Add(time.Duration(s.offsets[index].Load())) }
+			h.restartOnDisk(h.disk)
+		}
+		s.bucketID = s.client.createBucket(t)
+		time.Sleep(6 * time.Second)
+		test(t, s)
+	})
+}
+
+func (s *clockSimulation) setOffsets(offset time.Duration, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		s.offsets[index].Store(int64(offset))
+	}
+}
+
+func (s *clockSimulation) stopNodes(nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		s.hosts[index].crashNode(vfs.KeepUnsynced)
+	}
+}
+
+// measureWriteTime returns the time that the index gives to a new write.
+func (s *clockSimulation) measureWriteTime() time.Time {
+	result, err := callWithRetries(s.t.Context(), s.client, indexrpc.Submit, s.client.openSession(s.t).newBatch(newPut(s.bucketID, "name", 1)))
+	require.NoError(s.t, err)
+	return time.UnixMilli(result.TimeMs)
+}
+
+func (s *clockSimulation) requireRightWriteTimes() {
+	s.t.Helper()
+	for range 3 {
+		time.Sleep(7 * time.Second)
+		writeTime := s.measureWriteTime()
+		require.WithinRange(s.t, writeTime, time.Now().Add(-time.Second), time.Now())
+	}
+}
+
+func TestWrongClocksAndStoppedNodesLeaveTheLogTimeRight(t *testing.T) {
+	for name, faults := range map[string]struct {
+		offset         time.Duration
+		wrong, stopped []int
+	}{
+		"one slow, two stopped": {-4 * time.Minute, []int{0}, []int{3, 4}},
+		"two slow, one stopped": {-4 * time.Minute, []int{0, 1}, []int{4}},
+		"two slow, two stopped": {-48 * time.Hour, []int{0, 1}, []int{3, 4}},
+		"two fast, two stopped": {48 * time.Hour, []int{0, 1}, []int{3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClockSimulation(t, func(_ *testing.T, s *clockSimulation) {
+				s.setOffsets(faults.offset, faults.wrong...)
+				s.stopNodes(faults.stopped...)
+				s.requireRightWriteTimes()
+				s.hosts[0].restartOnDisk(s.hosts[0].disk)
+				s.requireRightWriteTimes()
+			})
+		})
+	}
+}
+
+func TestJumpsOfStoppedNodesDoNotAddUp(t *testing.T) {
+	runClockSimulation(t, func(_ *testing.T, s *clockSimulation) {
+		for index := range 3 {
+			s.setOffsets(60*24*time.Hour, index)
+			s.requireRightWriteTimes()
+			if index < 2 {
+				s.stopNodes(index)
+			}
+		}
+	})
+}
+
+func TestRestartedNodesWithDistantClocksWaitForAnotherNode(t *testing.T) {
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		s.stopNodes(0, 1, 2, 3, 4)
+		s.setOffsets(48*time.Hour, 0, 1)
+		for _, h := range s.hosts[:3] {
+			h.startNode()
+		}
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, s.hosts[2].node.CheckReady(t.Context()), "differ by 48h0m0s")
+		s.hosts[3].startNode()
+		s.hosts[4].startNode()
+		s.requireRightWriteTimes()
+	})
+}
+
+func TestWriteTimesAdvanceAfterABackwardCorrection(t *testing.T) {
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		s.setOffsets(20*time.Second, 0, 1, 2, 3, 4)
+		time.Sleep(time.Second)
+		previous := s.measureWriteTime()
+		s.setOffsets(0, 0, 1, 2, 3, 4)
+		for range 3 {
+			time.Sleep(3 * time.Second)
+			writeTime := s.measureWriteTime()
+			require.Greater(t, writeTime.Sub(previous), 2*time.Second)
+			previous = writeTime
+		}
+		time.Sleep(200 * time.Second)
+		s.requireRightWriteTimes()
+	})
+}
