@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -14,23 +15,39 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// stragglerTimeout is how long imprecise bounds wait for the remaining clocks.
-const stragglerTimeout = timeouts.Ping
+const (
+	// stragglerTimeout is how long imprecise bounds wait for the remaining clocks.
+	stragglerTimeout = timeouts.Ping
+	// refreshInterval is the period of the rounds that no caller has requested.
+	refreshInterval = time.Second
+)
 
 // Bounds is the result of a round of calls.
 type Bounds = timebounds.Bounds
-
-// computeBounds needs at least majorityCount readings, which it sorts. Any majorityCount of them include a right one.
-func computeBounds(readings []time.Time, majorityCount int) Bounds {
-	slices.SortFunc(readings, time.Time.Compare)
-	return Bounds{Earliest: readings[len(readings)-majorityCount], Latest: readings[majorityCount-1]}
-}
 
 // Quorum reads the clocks of the metadata nodes. Concurrent callers share one round of calls.
 type Quorum struct {
 	peers       *rpc.Pool
 	listMembers func() []string
 	rounds      async.Coalescer[[]func(Bounds, error)]
+	// lastRound is the last round with a majority, and lastPreciseRound the last one in which a majority agreed. Either may be nil.
+	lastRound, lastPreciseRound atomic.Pointer[round]
+}
+
+// round is the result of the calls between startTime and endTime, which are monotonic.
+type round struct {
+	bounds             Bounds
+	median             time.Time
+	startTime, endTime time.Time
+}
+
+// narrowBounds excludes the times that both the median and an earlier precise round refute. So one wrong clock
+// among those of a bare majority changes nothing. precise is advanced by the monotonic clock.
+func (r *round) narrowBounds(precise *round) {
+	earliest := precise.bounds.Earliest.Add(r.startTime.Sub(precise.endTime))
+	latest := precise.bounds.Latest.Add(r.startTime.Sub(precise.startTime))
+	candidates := []time.Time{r.bounds.Clamp(earliest), r.bounds.Clamp(latest), r.median}
+	r.bounds = Bounds{Earliest: slices.MinFunc(candidates, time.Time.Compare), Latest: slices.MaxFunc(candidates, time.Time.Compare)}
 }
 
 // NewQuorum returns a Quorum, and serves the readings of readClock to the other nodes, and its bounds to the volume servers.
@@ -60,7 +77,45 @@ func (q *Quorum) ReadBounds(ctx context.Context) (Bounds, error) {
 	})
 }
 
-func (q *Quorum) runRound() (bounds Bounds, err error) {
+// Run repeats rounds until ctx ends, so that a later fault finds a precise one.
+func (q *Quorum) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if _, err := q.ReadBounds(ctx); err != nil && q.lastRound.Load() == nil {
+			async.Sleep(ctx, timeouts.Ping)
+		} else {
+			async.SleepUntilTick(ctx, refreshInterval)
+		}
+	}
+	return nil
+}
+
+// EstimateTime returns the median of the last round, advanced by the monotonic clock, or the node's own time before
+// the first round. It does no I/O, and is for times that allow for clock skew.
+func (q *Quorum) EstimateTime() time.Time {
+	if last := q.lastRound.Load(); last != nil {
+		return last.median.Add(time.Since(last.endTime))
+	}
+	return time.Now()
+}
+
+func (q *Quorum) runRound() (Bounds, error) {
+	startTime := time.Now()
+	readings, majorityCount, err := q.readClocks()
+	if err != nil {
+		return Bounds{}, err
+	}
+	result := &round{timebounds.Compute(readings, majorityCount), timebounds.FindMedian(readings), startTime, time.Now()}
+	if result.bounds.IsPrecise() {
+		q.lastPreciseRound.Store(result)
+	} else if precise := q.lastPreciseRound.Load(); precise != nil {
+		result.narrowBounds(precise)
+	}
+	q.lastRound.Store(result)
+	return result.bounds, nil
+}
+
+// readClocks returns at least majorityCount readings.
+func (q *Quorum) readClocks() (readings []time.Time, majorityCount int, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Request)
@@ -73,7 +128,6 @@ func (q *Quorum) runRound() (bounds Bounds, err error) {
 			results <- reading
 		})
 	}
-	var readings []time.Time
 	for range members {
 		reading := <-results
 		if reading == nil {
@@ -82,7 +136,7 @@ func (q *Quorum) runRound() (bounds Bounds, err error) {
 		if readings = append(readings, time.Unix(0, reading.UnixNanoseconds)); len(readings) < majorityCount {
 			continue
 		}
-		if bounds = computeBounds(readings, majorityCount); bounds.IsPrecise() {
+		if timebounds.Compute(readings, majorityCount).IsPrecise() {
 			break
 		}
 		if len(readings) == majorityCount {
@@ -90,7 +144,7 @@ func (q *Quorum) runRound() (bounds Bounds, err error) {
 		}
 	}
 	if len(readings) < majorityCount {
-		return bounds, rpc.Errorf(rpc.Unavailable, "only %d of %d metadata nodes reported their clocks", len(readings), len(members))
+		return nil, 0, rpc.Errorf(rpc.Unavailable, "only %d of %d metadata nodes reported their clocks", len(readings), len(members))
 	}
-	return bounds, nil
+	return readings, majorityCount, nil
 }

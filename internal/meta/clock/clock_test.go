@@ -1,30 +1,57 @@
 package clock
 
 import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
-// Each of five nodes is right, slow, fast or silent.
-func TestBoundsHoldWithAnyWrongMinority(t *testing.T) {
-	now := time.Unix(18e8, 0)
-	for states := range 1 << 10 {
-		var readings []time.Time
-		wrongCount := 0
-		for index := range 5 {
-			if state := states >> (2 * index) & 3; state < 3 {
-				readings, wrongCount = append(readings, now.Add([]time.Duration{0, -time.Hour, time.Hour}[state])), wrongCount+min(state, 1)
+func TestBoundsWithTwoSilentNodes(t *testing.T) {
+	for _, test := range []struct {
+		offsets          [3]time.Duration
+		earliest, latest time.Duration
+	}{
+		{offsets: [3]time.Duration{time.Hour}},
+		{offsets: [3]time.Duration{-time.Hour}},
+		{offsets: [3]time.Duration{-time.Hour, time.Hour}},
+		{offsets: [3]time.Duration{time.Hour, time.Hour}, latest: time.Hour},
+		{offsets: [3]time.Duration{-time.Hour, -time.Hour}, earliest: -time.Hour},
+	} {
+		harness.RunBubble(t, 1, func(t *testing.T) {
+			network, members := harness.NewNetwork(1), []string{"node0:1", "node1:1", "node2:1", "node3:1", "node4:1"}
+			var offsets [3]atomic.Int64
+			var quorum *Quorum
+			for index := range offsets {
+				endpoint := network.Listen(members[index])
+				t.Cleanup(func() { endpoint.Close() })
+				listener, err := endpoint.OpenListener()
+				require.NoError(t, err)
+				server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+				t.Cleanup(server.Close)
+				peers := rpc.NewPool(rpc.Dialer{ClusterID: "test", Connect: endpoint.Connect})
+				t.Cleanup(peers.Close)
+				quorum = NewQuorum(server, peers, func() []string { return members }, func() time.Time {
+					return time.Now().Add(time.Duration(offsets[index].Load()))
+				})
+				go func() { _ = http.Serve(listener, server) }()
 			}
-		}
-		if len(readings) < 3 || wrongCount > 2 {
-			continue
-		}
-		bounds := computeBounds(readings, 3)
-		require.False(t, bounds.Earliest.After(now) || bounds.Latest.Before(now), readings)
-		if len(readings)-wrongCount >= 3 {
-			require.Equal(t, Bounds{Earliest: now, Latest: now}, bounds)
-		}
+			go func() { _ = quorum.Run(t.Context()) }()
+			time.Sleep(time.Second / 2)
+			for index, offset := range test.offsets {
+				offsets[index].Store(int64(offset))
+			}
+			time.Sleep(time.Minute)
+			bounds, err := quorum.ReadBounds(t.Context())
+			require.NoError(t, err)
+			require.WithinDuration(t, time.Now().Add(test.earliest), bounds.Earliest, time.Second, fmt.Sprint(test.offsets))
+			require.WithinDuration(t, time.Now().Add(test.latest), bounds.Latest, time.Second, fmt.Sprint(test.offsets))
+		})
 	}
 }

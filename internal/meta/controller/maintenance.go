@@ -121,7 +121,7 @@ func (c *Controller) setMaintenance(ctx context.Context, request *protocol.Maint
 		if err != nil {
 			return nil, err
 		}
-		command.TimeUnix = bounds.Earliest.Add(time.Second).Unix() + int64(request.DurationSeconds)
+		command.TimeUnix = bounds.Latest.Add(time.Second).Unix() + int64(request.DurationSeconds)
 	}
 	selected := c.describeSelection(ids)
 	return selected, c.configure(commandguard.WithResponse(ctx, selected), command)

@@ -71,7 +71,7 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 		assignedCount += run.IDCount
 	}
 	s.metrics.assigns.Add(float64(assignedCount))
-	return runs, read.deadline.Add(s.policy.AssignLifetime - requestTimeout - excessLag), nil
+	return runs, s.clock.EstimateTime().Add(time.Until(read.deadline) + s.policy.AssignLifetime - requestTimeout - excessLag), nil
 }
 
 // limitLag catches up if the node's state may be older than maxCoveredLag, and returns by how much it still may.

@@ -43,6 +43,8 @@ type testCluster struct {
 	nodes   []*testNode
 	servers []*fakeVolumeServer
 	group   *rpc.Group
+	// clockOffsets has the error of each node's wall clock, in nanoseconds.
+	clockOffsets [3]atomic.Int64
 }
 
 type testNode struct {
@@ -73,6 +75,7 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 	c := &testCluster{t: t, group: rpc.NewGroup(pool, addresses)}
 	for index, listener := range listeners {
 		config := Config{ClusterID: testClusterID, Directory: t.TempDir(), Addresses: addresses, NodeIndex: index}
+		config.ReadWallClock = func() time.Time { return time.Now().Add(time.Duration(c.clockOffsets[index].Load())) }
 		require.NoError(t, Bootstrap(config))
 		server, stop := startTestNode(t, config, listener)
 		c.nodes = append(c.nodes, &testNode{server, addresses[index], pool.Client(addresses[index]), stop})

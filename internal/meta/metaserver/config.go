@@ -15,6 +15,8 @@ type Config struct {
 	Directory string
 	// FileSystem is nil for the operating system's.
 	FileSystem vfs.FS
+	// ReadWallClock is nil for time.Now.
+	ReadWallClock func() time.Time
 	// Addresses lists all metadata nodes as host:port, in the same order on every node.
 	Addresses []string
 	// NodeIndex is the index of this node in Addresses.

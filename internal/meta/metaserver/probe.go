@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -48,7 +47,7 @@ func (s *Server) probeUpload(ctx context.Context, volume uint32, address string)
 	if _, err := rpc.Ping.Call(ctx, s.environment.Peers.Client(address), new(rpc.Bytes)); err != nil {
 		return fmt.Errorf("%w from %s: %w", protocol.ErrCoordinatorSilent, address, err)
 	}
-	request := &protocol.ProbeUploadRequest{Volume: volume, UploadToken: s.environment.Auth.IssueUploadToken(volume, 0, time.Now().Add(s.policy.AssignLifetime))}
+	request := &protocol.ProbeUploadRequest{Volume: volume, UploadToken: s.environment.Auth.IssueUploadToken(volume, 0, s.clock.EstimateTime().Add(s.policy.AssignLifetime))}
 	if err := protocol.CallProbeUpload(ctx, s.environment.Peers, address, request); err != nil {
 		return fmt.Errorf("volume %d at %w", volume, err)
 	}

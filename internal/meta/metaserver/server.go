@@ -99,7 +99,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		GetRecoveryCount: func() uint32 { return s.log.History().GetPosition().GetRecoveryCount() },
 	}
 	s.recovery = recovery.NewService(s.state, s.log, environment)
-	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, time.Now)
+	if config.ReadWallClock == nil {
+		config.ReadWallClock = time.Now
+	}
+	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, config.ReadWallClock)
 	s.keys = keypool.NewSet(keypool.Config{
 		ReadClock: s.clock.ReadBounds, PersistExpiry: s.persistExpiry, RequestVolumes: func() { s.controller.RequestVolumes() },
 		State: s.state, Log: s.log, IsReachable: s.takesUploads,
@@ -173,6 +176,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.runLog(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
 	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
+	group.Go(func() error { return s.clock.Run(ctx) })
 	confirmed := s.log.Confirmed()
 	if !s.waitForPhase(ctx, metadata.MigrationStarted) {
 		return group.Wait()

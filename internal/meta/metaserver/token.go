@@ -33,12 +33,12 @@ func (s *Server) serveIssueUploadToken(ctx context.Context, target *protocol.Upl
 	if err != nil {
 		return nil, err
 	}
-	expiresAt := time.Now().Add(s.policy.AssignLifetime)
+	expiresAt := s.clock.EstimateTime().Add(s.policy.AssignLifetime)
 	return &protocol.IssueUploadTokenResponse{Token: s.environment.Auth.IssueUploadToken(target.Volume, target.BaseKey, expiresAt)}, nil
 }
 
 func (s *Server) serveRenewUploadToken(_ context.Context, request *protocol.VerifyTokenRequest) (*protocol.IssueUploadTokenResponse, error) {
-	expiresAt := time.Now().Add(s.policy.AssignLifetime)
+	expiresAt := s.clock.EstimateTime().Add(s.policy.AssignLifetime)
 	token, err := s.environment.Auth.RenewUploadToken(request.Token, request.Upload.GetVolume(), request.Upload.GetBaseKey(), expiresAt)
 	return &protocol.IssueUploadTokenResponse{Token: token}, err
 }
@@ -49,7 +49,7 @@ const abandonTokenLifetime = 24 * time.Hour
 func (s *Server) issueAbandonTokens(volume, firstKey, keyCount uint32) (tokens []string) {
 	for offset := uint32(0); offset < keyCount; offset += protocol.IDsPerAbandonToken {
 		count := uint8(min(keyCount-offset, protocol.IDsPerAbandonToken))
-		tokens = append(tokens, s.environment.Auth.IssueAbandonToken(volume, firstKey+offset, count, time.Now().Add(abandonTokenLifetime)))
+		tokens = append(tokens, s.environment.Auth.IssueAbandonToken(volume, firstKey+offset, count, s.clock.EstimateTime().Add(abandonTokenLifetime)))
 	}
 	return tokens
 }

@@ -1,0 +1,48 @@
+package metaserver
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+func TestIDsExpireByTheClocksOfAMajority(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.clockOffsets[1].Store(int64(-4 * time.Minute))
+	c.clockOffsets[2].Store(int64(-4 * time.Minute))
+	c.waitUntil("expiresAt follows the other clocks", func() bool {
+		return call(c, 0, protocol.Assign, &protocol.AssignRequest{IdCount: 1}).ExpiresAtUnix < time.Now().Add(-2*time.Minute).Unix()
+	})
+}
+
+func TestLifetimesStartAtTheLatestBound(t *testing.T) {
+	c := startTestCluster(t, 3)
+	readKey := collection.GenerateReadKey()
+	call(c, 0, protocol.ConfigureCollection, &protocol.ConfigureCollectionRequest{Name: "private", Creates: true, IsPrivate: true, ReadKey: readKey})
+	run := call(c, 0, protocol.Assign, &protocol.AssignRequest{IdCount: 1, Collection: "private"}).Runs[0]
+	id := fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey, BatchCount: 1, MAC: run.Macs[0]}
+	request := &protocol.IssueReadTokenRequest{FileId: id.String(), LifetimeSeconds: 90}
+	c.nodes[2].stop()
+	// The last precise time is below both clocks, and so leaves the bounds 4 minutes apart.
+	c.clockOffsets[0].Store(int64(time.Minute))
+	c.clockOffsets[1].Store(int64(5 * time.Minute))
+	latest := time.Now().Add(5 * time.Minute)
+
+	_, err := collection.VerifyReadToken(readKey, call(c, 0, protocol.IssueReadToken, request).Token, latest.Add(89*time.Second))
+	require.NoError(t, err)
+	selector := &protocol.ServerSelector{Server: c.servers[0].request.Location.Address}
+	call(c, 0, protocol.SetMaintenance, &protocol.MaintenanceRequest{Selector: selector, DurationSeconds: 90})
+	require.GreaterOrEqual(t, c.nodes[0].state.Server(c.servers[0].Server).MaintenanceEndUnix, latest.Unix()+90)
+
+	c.clockOffsets[1].Store(int64(time.Hour))
+	c.waitUntil("a fast clock extends no token", func() bool {
+		_, err := protocol.IssueReadToken.Call(t.Context(), c.nodes[0].client, request)
+		return err != nil && strings.Contains(err.Error(), "differ by 59m")
+	})
+}
