@@ -47,12 +47,12 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}
-	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
+	// A routine seal waits only for the uploads that a replica knows of, and none has a request while the gateway buffers
+	// the content or reads a form's fields. The delay does not depend on the id's expiry, since this clock may be slow.
+	defer s.client.StartAnnouncements(context.Background(), client.Assignment{ID: upload.ID.String(), Token: token.text}, minBufferingTime, token.renew)()
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
 	buffering := context.Background()
 	if hasEncodedBody(upload.Request) {
-		// No replica has a request for an upload while the gateway reads the fields before or after its file.
-		defer s.client.StartAnnouncements(context.Background(), client.Assignment{ID: upload.ID.String(), Token: token.text}, bufferingTime, token.renew)()
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
 		bufferingTime = s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
 	}
