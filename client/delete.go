@@ -39,13 +39,16 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
 	request := c.encodeID(id)
 	request.ForwardedToken = auth.GetForwardedToken(ctx)
+	mayBeDeleted := false
 	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, request)
-		size = int64(response.GetSize())
+		size, mayBeDeleted = int64(response.GetSize()), mayBeDeleted || errors.Is(err, rpc.ErrHedged)
 		return err
 	})
 	if errors.Is(err, errVolumeDropped) {
 		return 0, nil
+	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeDeleted {
+		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have deleted the file; the others refused: %s", err.Error())
 	}
 	return size, err
 }

@@ -190,11 +190,13 @@ func (c *Client) PutWithRenewal(
 	}
 	defer body.close()
 	var info FileInfo
+	mayBeStored := false
 	err = c.transferToReplicas(ctx, body.getCallKind(), id, &body.sends, func(replicas []*rpc.Client) error {
 		err := c.limitUpload(ctx, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})
+		mayBeStored = mayBeStored || errors.Is(err, rpc.ErrHedged)
 		if !hasRefusedToken(err) || renewToken == nil || !body.isRepeatable() {
 			return err
 		}
@@ -211,6 +213,8 @@ func (c *Client) PutWithRenewal(
 		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
 	} else if rpc.CodeOf(err) == rpc.NoSpace && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged)) {
 		err = rpc.Errorf(rpc.Sealed, "another attempt may have stored the content: %s (%s)", rpc.SealedMarker, err.Error())
+	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeStored {
+		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have stored the content; the others refused it: %s", err.Error())
 	}
 	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)

@@ -19,6 +19,8 @@ const (
 	probeInterval = 500 * time.Millisecond
 	// overloadLifetime is how long a node that answered Overloaded gets no call that another one refused.
 	overloadLifetime = time.Second
+	// refusalTimeout is how long the refusals of a majority wait for the attempts that are still running.
+	refusalTimeout = 500 * time.Millisecond
 )
 
 var processStart = time.Now()
@@ -102,7 +104,7 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 	return append(ordered, unresponsive...), initialCount
 }
 
-// ErrHedged is wrapped by a NoSpace of CallHedged that speaks for only one of several attempts.
+// ErrHedged is wrapped by a NoSpace or Unauthenticated of CallHedged that speaks for only one of several attempts.
 var ErrHedged = errors.New("the call was also sent to another node")
 
 // IsDialError reports whether err includes a failure to connect.
@@ -182,6 +184,14 @@ func (p Procedure[Request, Response]) CallHedged(
 		}
 	}()
 	var lastError, refusal error
+	hasUnknownOutcome := false
+	isRefused := func() bool { return 2*refusalCount > nodeCount }
+	describeRefusal := func() error {
+		if hasUnknownOutcome || failedCount < startedCount {
+			return fmt.Errorf("%w (%w)", refusal, ErrHedged)
+		}
+		return refusal
+	}
 	for failedCount < len(clients) {
 		select {
 		case result := <-attempts:
@@ -192,9 +202,7 @@ func (p Procedure[Request, Response]) CallHedged(
 			}
 			if CodeOf(result.err) == Unauthenticated {
 				failedCount++
-				if refusal, refusalCount = result.err, refusalCount+1; 2*refusalCount > nodeCount {
-					return nil, refusal
-				}
+				refusal, refusalCount = result.err, refusalCount+1
 				break
 			}
 			if !CodeOf(result.err).IsNodeSpecific() {
@@ -212,6 +220,7 @@ func (p Procedure[Request, Response]) CallHedged(
 				return result.response, result.err
 			}
 			failedCount++
+			hasUnknownOutcome = hasUnknownOutcome || CodeOf(result.err) == Unavailable && !IsDialError(result.err)
 			// A stale location is reported in preference to a transient failure, and any such failure to a failed dial.
 			if code := CodeOf(lastError); code != Misdirected && (code != Unavailable || !IsDialError(result.err)) {
 				lastError = KeepOverload(lastError, result.err)
@@ -221,6 +230,9 @@ func (p Procedure[Request, Response]) CallHedged(
 				clients = slices.Concat(clients[:startedCount], untried)
 			}
 		case <-timer.C:
+			if isRefused() {
+				return nil, describeRefusal()
+			}
 			if startedCount == len(clients) {
 				if CodeOf(lastError) == Misdirected {
 					return nil, lastError
@@ -259,10 +271,20 @@ func (p Procedure[Request, Response]) CallHedged(
 			hedger.hedgeCount.Add(1)
 			hedger.addDebt(hedgeCost)
 		case <-ctx.Done():
+			if isRefused() {
+				return nil, describeRefusal()
+			}
 			if lastError != nil {
 				return nil, Errorf(Unavailable, "call %s: %w (last error: %v)", p.name, ctx.Err(), lastError)
 			}
 			return nil, Errorf(Unavailable, "call %s: %w", p.name, ctx.Err())
+		}
+		if isRefused() {
+			if failedCount == startedCount {
+				break
+			}
+			timer.Reset(refusalTimeout)
+			continue
 		}
 		if startedCount < len(clients) {
 			startNext()
@@ -274,7 +296,7 @@ func (p Procedure[Request, Response]) CallHedged(
 	}
 	switch {
 	case 2*refusalCount >= nodeCount:
-		return nil, refusal
+		return nil, describeRefusal()
 	case refusal != nil:
 		return nil, fmt.Errorf("%w (another node: %s)", lastError, refusal.Error())
 	}
