@@ -166,7 +166,9 @@ func checkRevocationAndRebuild(s *site, kept string) {
 		node.WipeDisk()
 	}
 	cluster.Launch(slices.Concat(s.MetadataNodes, s.VolumeServers)...)
-	cluster.WaitUntil(t, time.Minute, "the rebuild succeeds", func() bool { return s.NewCommand("admin", "recover", "--yes").Run() == nil })
+	cluster.WaitUntil(t, time.Minute, "the rebuild succeeds", func() bool {
+		return s.NewCommand("admin", "recover", "--yes", "--inventory", s.WriteInventory()).Run() == nil
+	})
 	cluster.WaitUntilReady(s.Nodes()...)
 	s.RunCommand("put", "tokens_test.go", "--collection", "albums")
 	requireRefusals()

@@ -128,8 +128,11 @@ func TestRecoveryAfterTheReturnOfReplacedReplicasLacksNoFile(t *testing.T) {
 	volume, _, _ := strings.Cut(s.saveFiles(1)[0], ",")
 	cluster.Stop(absent...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
+	allServers := s.VolumeServers
+	s.VolumeServers = allServers[:3] // The inventory omits the servers that have yet to join.
 	s.RebuildWithoutStoppedServers()
 	s.recoverWith(absent...)
+	s.VolumeServers = allServers
 	cluster.Restart(added...)
 	s.requireFiles()
 	for _, source := range absent {

@@ -68,7 +68,7 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	s.launchNodes(added...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RebuildWithoutStoppedServers()
-	s.requireFiles()
+	s.waitForRefusal(outdated, "/"+unseen, "lacked two or more servers")
 	s.waitForRefusal(outdated, "/"+unused, "smalti admin accept-loss") // The absent former replicas may have it.
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+unused, "smalti admin accept-loss")
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")

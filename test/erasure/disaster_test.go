@@ -79,8 +79,12 @@ func TestEncodedVolumeOutlastsItsIndexReplicasAndTheMetadata(t *testing.T) {
 	// Other volumes, without files, may still name the wiped disks.
 	plan := s.RunCommand("admin", "recover", "--yes", "--inventory", s.WriteInventory(), "--absent", lost[0].Address+","+lost[1].Address+","+lost[2].Address)
 	require.Contains(t, string(plan), "Encoded volumes            1\n")
-	volume := s.waitUntilComplete(0)
 	cluster.WaitUntilReady(s.Nodes()...)
+	if strings.Contains(string(plan), "whose deletes may be only on absent servers") {
+		s.RunCommand("admin", "recover", "--declare-loss", "--yes", "--absent", strings.Join(cluster.ListAddresses(lost), ","))
+		s.RunCommand("admin", "accept-loss", fmt.Sprint(s.volume), "--yes")
+	}
+	volume := s.waitUntilComplete(0)
 	require.NoError(t, s.checkFiles())
 	s.deleteFiles(1)
 

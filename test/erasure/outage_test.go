@@ -11,7 +11,7 @@ import (
 
 func TestEncodedVolumeIsReadableWithoutAnyMetadataNode(t *testing.T) {
 	requireFullSize(t)
-	s := startSite(t, "--racks=6", "--encode-after=1s")
+	s := startSiteWith(t, cluster.Options{ExtraArguments: []string{"--racks=6", "--encode-after=1s"}, Environment: []string{"SMALTI_OUTAGE_READS=true"}})
 	s.waitUntilComplete(0)
 	s.waitUntilUsage(1.45)
 	s.deleteFiles(2)

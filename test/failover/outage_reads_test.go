@@ -20,7 +20,7 @@ func TestReadsContinueWithoutAnyMetadataNode(t *testing.T) {
 	for name, stopNodes := range map[string]func(...*cluster.Node){"killed": cluster.Kill, "paused": cluster.Pause} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3})
+			c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3, Environment: []string{"SMALTI_OUTAGE_READS=true"}})
 			writer, reader := newClient(t, c), newClient(t, c)
 			contents, replicas := map[string]string{}, map[string][]client.Location{}
 			for index := range 12 {

@@ -98,6 +98,7 @@ func deployZones(t *testing.T, seed uint64) *featureSchedule {
 	}
 	flagsByRole := map[string]string{
 		cluster.RoleMetadata: fmt.Sprintf("--volume-size %s --repair-grace-period %v --encode-after 3s --reclaim-deadline 20m", *volumeSizeFlag, *graceFlag),
+		cluster.RoleVolume:   "--outage-reads",
 		cluster.RoleIndex:    "--garbage-delay 25s --part-retention 25s",
 	}
 	for _, node := range c.Nodes() {

@@ -87,7 +87,8 @@ func TestRebuildNoticesServersThatJoinedWhileTheOnlyRunningDiskWasFull(t *testin
 			c.requireRecoveryRefused(new(protocol.PlanRecoveryRequest), "absent or lack a disk: "+added[index].address)
 			c.start(added[index].address, addedDisks[index]...)
 		}
-		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).Refusal)
+		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).AbsentServers)
+		require.Empty(c.t, c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()}).Refusal)
 	})
 }
 

@@ -62,7 +62,9 @@ type cluster struct {
 type options struct {
 	bootstrap          func(metaserver.Config) error
 	editMetadataConfig func(*metaserver.Config)
-	editServerConfig   func(*volumeserver.Config)
+	// hasDefaultReads leaves volumeserver.Config.OutageReads off.
+	hasDefaultReads  bool
+	editServerConfig func(*volumeserver.Config)
 }
 
 // process is one run of a node.
@@ -198,7 +200,7 @@ func (c *cluster) start(address string, disks ...disk) *server {
 	s := &server{mounts: system, process: c.startProcess(address, func(environment node.Environment) (node.Service, error) {
 		config := volumeserver.Config{
 			ClusterID: clusterID, Address: address, MetadataAddresses: c.metadataAddresses,
-			FileSystem: system, Directories: directories, DiskCapacity: 60<<20 + c.extraCapacityBytes,
+			FileSystem: system, Directories: directories, DiskCapacity: 60<<20 + c.extraCapacityBytes, OutageReads: !c.options.hasDefaultReads,
 		}
 		if c.options.editServerConfig != nil {
 			c.options.editServerConfig(&config)

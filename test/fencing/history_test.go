@@ -64,7 +64,12 @@ func (c *cluster) listAllAddresses() (addresses []string) {
 // recoverMetadata accepts the absence of any server. It also restarts every node, as its process would.
 func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
 	c.t.Helper()
-	plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), AbsentServers: c.listAllAddresses()})
+	return c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), AbsentServers: c.listAllAddresses()})
+}
+
+func (c *cluster) recoverMetadataWith(request *protocol.PlanRecoveryRequest) *protocol.RecoveryPlan {
+	c.t.Helper()
+	plan := c.planRecovery(request)
 	_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
 	require.NoError(c.t, err)
 	time.Sleep(time.Second)

@@ -125,18 +125,25 @@ func TestEveryRebuildRemembersAnAbsentServerWithoutReplicas(t *testing.T) {
 	})
 }
 
-func TestRebuildWithEveryServerNeedsNoInventory(t *testing.T) {
+func TestRebuildWithEveryServerNeedsAnInventoryOnlyIfAllRestartedWithoutALog(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		c.saveFiles(1)
 		time.Sleep(repairTime)
-		_, disks := c.powerOffAll()
+		survivingLog := c.backUpMetadata()[0]
 		c.wipeMetadataNodes(0, 1, 2)
+		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).Refusal)
+		_, disks := c.powerOffAll()
 		for _, devices := range disks {
 			c.start(c.newAddress(), devices...)
 		}
-		plan := c.planRecovery(new(protocol.PlanRecoveryRequest))
+		c.requireRecoveryRefused(new(protocol.PlanRecoveryRequest), "--inventory")
+		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()[3:]})
 		require.Empty(c.t, plan.Refusal)
-		require.Zero(c.t, plan.PartialVolumeCount)
+		require.Zero(c.t, plan.PartialVolumeCount+plan.UnprovenVolumeCount)
+
+		c.powerOffMetadataNode(0)
+		c.startMetadataNode(0, survivingLog)
+		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).Refusal)
 	})
 }
 

@@ -27,8 +27,9 @@ func TestSecondRebuildFindsTheMovesThatTheFirstMissed(t *testing.T) {
 		c.start(servers[0].address, outdated...)
 		c.recoverMetadata()
 		c.restartAll(stopped[2:], disks[2:])
-		c.rebuildFromRunningServers()
+		require.NotContains(c.t, c.rebuildFromRunningServers().IncompleteVolumes, c.parseVolume(ids[0]))
 		time.Sleep(5 * time.Second)
+		c.acceptLoss(ids[0]) // The two sources of the moves are absent.
 		c.expectEverywhere(http.StatusNotFound, ids[0], "")
 		c.expectEverywhere(http.StatusOK, ids[1], ids[1])
 	})

@@ -67,7 +67,8 @@ func TestLostIndexReplicasAreRecreatedFromTheLog(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		v.deleteFile(v.ids[5])
 		// The new catalogs have the tombstones from before the loss.
-		v.recoverAfterPowerLoss()
+		require.NotContains(v.t, v.recoverAfterPowerLoss().IncompleteVolumes, v.parseVolume(v.ids[0]))
+		v.acceptLoss(v.ids[0]) // Other volumes still name the three lost disks.
 		v.requireFiles()
 	})
 }

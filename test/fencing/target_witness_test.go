@@ -108,6 +108,9 @@ func TestRestoreUndoesNoDeleteThatATargetAcknowledged(t *testing.T) {
 						require.ErrorContains(c.t, c.metadata[0].CheckReady(c.t.Context()), "halted")
 						require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
 						c.recoverMetadata()
+						if test.isWitnessDraining { // The spare is a second absent server.
+							c.acceptLoss(id)
+						}
 					}
 					c.waitForOnlyStatus(http.StatusNotFound, id)
 				}

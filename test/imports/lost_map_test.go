@@ -64,6 +64,8 @@ func TestVolumeWhoseMapIsLostCanBeImportedAgainAfterTheWaiver(t *testing.T) {
 			}
 			if s.declareLoss(); !isRebuilt {
 				s.acceptLoss(mapPart)
+			} else {
+				s.waiveUnconfirmedVolumes()
 			}
 			s.requireRefusal(http.MethodGet, kept, "accept-loss --imports")
 			s.RunCommand("rm", deleted.String())
@@ -75,6 +77,8 @@ func TestVolumeWhoseMapIsLostCanBeImportedAgainAfterTheWaiver(t *testing.T) {
 			s.importFiles(1, map[fileid.Needle]string{kept: "again"})
 			s.requireContent(kept, "again")
 			s.rebuildMetadata()
+			s.declareLoss() // Other volumes still name the three lost servers.
+			s.waiveUnconfirmedVolumes()
 			s.requireContent(kept, "again")
 			s.requireAbsent(deleted)
 		})

@@ -8,7 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -64,6 +69,17 @@ func (s *site) resumeImport() { s.RunCommand("admin", "accept-loss", "--imports"
 
 func (s *site) acceptLoss(volumeID uint32) {
 	s.RunCommand("admin", "accept-loss", "--yes", fmt.Sprint(volumeID))
+}
+
+// waiveUnconfirmedVolumes ends the 503 that follows a rebuild without two servers.
+func (s *site) waiveUnconfirmedVolumes() {
+	var plan protocol.WaiverPlan
+	require.NoError(s.t, protojson.Unmarshal(s.RunCommand("admin", "accept-loss", "--json"), &plan))
+	for _, waiver := range plan.Volumes {
+		if waiver.State == readstate.Unconfirmed.String() {
+			s.acceptLoss(waiver.Volume)
+		}
+	}
 }
 
 func (s *site) rebuildAndResume() {

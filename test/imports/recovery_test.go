@@ -63,14 +63,16 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	require.NoError(t, s.store.Delete(t.Context(), newNeedle(3, 1).String()))
 	cluster.Stop(absent...)
 	s.rebuildMetadata()
-	s.requireContent(newNeedle(1, 2), "content")
-	s.requireDeleteIsRefused(newNeedle(1, 1), "import volume")
+	s.requireRefusal(http.MethodGet, newNeedle(1, 2), "accept-loss") // The absent servers may have deleted it.
+	s.requireDeleteIsRefused(newNeedle(1, 3), "import volume")       // It may take effect, so it names no file.
 	s.requireRefusal(http.MethodGet, newNeedle(1, 1), "import volume")
 	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorIs(t, err, importclient.ErrPartUnavailable)
 
 	s.startForwarding(newNeedle(3, 1), newNeedle(3, 2))
 	s.declareLoss()
+	s.waiveUnconfirmedVolumes()
+	s.requireContent(newNeedle(1, 2), "content")
 	s.requireRefusal(http.MethodGet, newNeedle(1, 1), "accept-loss --imports")
 	s.requireRefusal(http.MethodGet, newNeedle(3, 1), "accept-loss --imports")
 	s.RunCommand("rm", newNeedle(3, 1).String())

@@ -51,7 +51,7 @@ func TestStatusSeparatesTwoCopiesFromOneAndNone(t *testing.T) {
 	waitForStatus(t, c, `is healthy`)
 
 	cluster.Kill(c.MetadataNodes[1:]...)
-	output := waitForStatus(t, c, `Uploads +refused with 503\nReads +refused with 503, except in volumes whose replicas all run.*\nData +unknown.*\n +! No majority`)
+	output := waitForStatus(t, c, `Uploads +refused with 503\nReads +refused with 503, except in volumes whose replicas all run with outage-reads.*\nData +unknown.*\n +! No majority`)
 	require.NotContains(t, output, "Unreachable volume servers")
 	require.Regexp(t, `Files +1 in [1-9]`, output)
 	require.Regexp(t, c.VolumeServers[0].Address+` +unknown`, output)

@@ -260,6 +260,8 @@ func (s *site) eraseOldFile() (id string) {
 }
 
 func (s *site) readDuringAnOutage(deletedID string) {
+	appendSetting(s.t, "outage-reads = true", s.VolumeServers...)
+	s.restartNodes(s.VolumeServers...)
 	time.Sleep(time.Second) // The manual excepts replica sets that changed in the last half second.
 	cluster.Kill(s.MetadataNodes...)
 	s.requireOldFiles(s.gateway)

@@ -69,7 +69,11 @@ func rebuildMetadata(t *testing.T, c *cluster.Cluster) {
 		node.WipeDisk()
 	}
 	cluster.Launch(c.Nodes()...)
-	repeatCommand(t, c, "admin", "recover", "--yes")
+	cluster.WaitUntil(t, waitTimeout, "every volume server has announced itself", func() bool {
+		plan, _ := c.NewCommand("admin", "recover").Output()
+		return strings.Contains(string(plan), fmt.Sprintf("Volume servers             %d,", len(c.VolumeServers)))
+	})
+	repeatCommand(t, c, "admin", "recover", "--yes", "--inventory", c.WriteInventory())
 	cluster.WaitUntilReady(c.Nodes()...)
 }
 

@@ -1070,6 +1070,9 @@ type Volume struct {
 	DisputedKeys []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
 	// An operator has waived the promises for the volume, so its disputed keys are served. From cluster version 4 on.
 	IsWaived bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	// A rebuild lacked two servers, which may have replaced its replicas and acknowledged deletes. No replica
+	// can confirm the volume until a waiver or another rebuild. From cluster version 5 on.
+	MayLackDeletes bool `protobuf:"varint,17,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
 	// From cluster version 4 on.
 	Membership  *Membership   `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
 	Class       *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
@@ -1221,6 +1224,13 @@ func (x *Volume) GetDisputedKeys() []uint32 {
 func (x *Volume) GetIsWaived() bool {
 	if x != nil {
 		return x.IsWaived
+	}
+	return false
+}
+
+func (x *Volume) GetMayLackDeletes() bool {
+	if x != nil {
+		return x.MayLackDeletes
 	}
 	return false
 }
@@ -3585,7 +3595,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
 	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\x128\n" +
-	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xcc\a\n" +
+	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xf6\a\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3603,7 +3613,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x12;\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x12(\n" +
+	"\x10may_lack_deletes\x18\x11 \x01(\bR\x0emayLackDeletes\x12;\n" +
 	"\n" +
 	"membership\x18Z \x01(\v2\x1b.smalti.protocol.MembershipR\n" +
 	"membership\x122\n" +

@@ -905,6 +905,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.MayLackDeletes {
+		i--
+		if m.MayLackDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsWaived {
 		i--
 		if m.IsWaived {
@@ -3703,6 +3715,9 @@ func (m *Volume) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
 	if m.IsWaived {
+		n += 3
+	}
+	if m.MayLackDeletes {
 		n += 3
 	}
 	if m.Class != nil {
@@ -7150,6 +7165,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWaived = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackDeletes = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -15493,6 +15528,26 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWaived = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackDeletes = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

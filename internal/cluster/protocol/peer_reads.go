@@ -24,8 +24,10 @@ const ConfirmStoppedCommand = "smalti admin confirm-stopped"
 // IsSettled reports whether no earlier replica set can serve a read. x may be nil.
 func (x *Membership) IsSettled() bool { return len(x.GetFormerAddresses()) == 0 }
 
-// PermitsPeerReads reports whether the volume's class lets its replicas serve it without the log.
-func (x *Volume) PermitsPeerReads() bool { return !x.RequiresLog() && x.GetImport() == nil }
+// PermitsPeerReads reports whether the volume's class and history let its replicas serve it without the log.
+func (x *Volume) PermitsPeerReads() bool {
+	return !x.RequiresLog() && x.GetImport() == nil && !x.GetMayLackDeletes()
+}
 
 // ComputeSetFingerprint identifies the volume's replica set in the log with recoveryCount.
 func (x *Volume) ComputeSetFingerprint(recoveryCount uint32) uint64 {

@@ -94,6 +94,8 @@ type RecoverySource struct {
 	Offers   []*DiskOffer  `protobuf:"bytes,30,rep,name=offers,proto3" json:"offers,omitempty"`
 	// One of its data directories has no disk that gives evidence. No other source need remember that disk.
 	LacksDisk bool `protobuf:"varint,31,opt,name=lacks_disk,json=lacksDisk,proto3" json:"lacks_disk,omitempty"`
+	// Its process has applied a heartbeat's response, and the metadata nodes have not refused it since.
+	HasSynced bool `protobuf:"varint,32,opt,name=has_synced,json=hasSynced,proto3" json:"has_synced,omitempty"`
 	// For each disk that had no space for a ServerList, the newest server of that list.
 	UnlistedServers []*ListedServer `protobuf:"bytes,17,rep,name=unlisted_servers,json=unlistedServers,proto3" json:"unlisted_servers,omitempty"`
 	// The catalogs' missed_imports, without their deletes.
@@ -212,6 +214,13 @@ func (x *RecoverySource) GetOffers() []*DiskOffer {
 func (x *RecoverySource) GetLacksDisk() bool {
 	if x != nil {
 		return x.LacksDisk
+	}
+	return false
+}
+
+func (x *RecoverySource) GetHasSynced() bool {
+	if x != nil {
+		return x.HasSynced
 	}
 	return false
 }
@@ -351,7 +360,7 @@ func (x *ServerList) GetServers() []*ListedServer {
 type ListedServer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// One of those disks, which identifies the server at any address.
+	// One of those disks, which identifies the server at any address. 0 if only an inventory has named the server.
 	Disk          uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1388,6 +1397,8 @@ type RecoveryPlan struct {
 	Refusal string `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The number of volumes with Volume.may_lack_files.
 	PartialVolumeCount uint64 `protobuf:"varint,24,opt,name=partial_volume_count,json=partialVolumeCount,proto3" json:"partial_volume_count,omitempty"`
+	// The number of volumes with Volume.may_lack_deletes.
+	UnprovenVolumeCount uint64 `protobuf:"varint,26,opt,name=unproven_volume_count,json=unprovenVolumeCount,proto3" json:"unproven_volume_count,omitempty"`
 	// Descriptions of the sources that were left out because their loss was declared.
 	ExcludedSources []string `protobuf:"bytes,25,rep,name=excluded_sources,json=excludedSources,proto3" json:"excluded_sources,omitempty"`
 	// The absent servers may be the only ones with a revocation, so the rebuild replaces all read keys and revokes all named tokens.
@@ -1579,6 +1590,13 @@ func (x *RecoveryPlan) GetRefusal() string {
 func (x *RecoveryPlan) GetPartialVolumeCount() uint64 {
 	if x != nil {
 		return x.PartialVolumeCount
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetUnprovenVolumeCount() uint64 {
+	if x != nil {
+		return x.UnprovenVolumeCount
 	}
 	return 0
 }
@@ -1939,7 +1957,7 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xd3\a\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a*internal/cluster/protocol/collection.proto\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xf2\a\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
@@ -1952,7 +1970,9 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x122\n" +
 	"\x06offers\x18\x1e \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x1d\n" +
 	"\n" +
-	"lacks_disk\x18\x1f \x01(\bR\tlacksDisk\x12H\n" +
+	"lacks_disk\x18\x1f \x01(\bR\tlacksDisk\x12\x1d\n" +
+	"\n" +
+	"has_synced\x18  \x01(\bR\thasSynced\x12H\n" +
 	"\x10unlisted_servers\x18\x11 \x03(\v2\x1d.smalti.protocol.ListedServerR\x0funlistedServers\x12C\n" +
 	"\x0emissed_imports\x18\x12 \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\x12\x1b\n" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
@@ -2056,7 +2076,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xc1\b\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xf5\b\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -2081,7 +2101,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\remptied_nodes\x18\x15 \x03(\tR\femptiedNodes\x12%\n" +
 	"\x0erestored_nodes\x18\x16 \x03(\tR\rrestoredNodes\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
-	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
+	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x122\n" +
+	"\x15unproven_volume_count\x18\x1a \x01(\x04R\x13unprovenVolumeCount\x12)\n" +
 	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSources\x121\n" +
 	"\x14replaces_credentials\x182 \x01(\bR\x13replacesCredentials\x120\n" +
 	"\x14encoded_volume_count\x18F \x01(\x04R\x12encodedVolumeCount\x12/\n" +

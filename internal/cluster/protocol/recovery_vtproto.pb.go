@@ -66,6 +66,18 @@ func (m *RecoverySource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.HasSynced {
+		i--
+		if m.HasSynced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LacksDisk {
 		i--
 		if m.LacksDisk {
@@ -1378,6 +1390,13 @@ func (m *RecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.UnprovenVolumeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnprovenVolumeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.ExcludedSources) > 0 {
 		for iNdEx := len(m.ExcludedSources) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ExcludedSources[iNdEx])
@@ -1986,6 +2005,9 @@ func (m *RecoverySource) SizeVT() (n int) {
 	if m.LacksDisk {
 		n += 3
 	}
+	if m.HasSynced {
+		n += 3
+	}
 	if len(m.Collections) > 0 {
 		for _, e := range m.Collections {
 			l = e.SizeVT()
@@ -2497,6 +2519,9 @@ func (m *RecoveryPlan) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnprovenVolumeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnprovenVolumeCount))
 	}
 	if m.ReplacesCredentials {
 		n += 3
@@ -3233,6 +3258,26 @@ func (m *RecoverySource) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksDisk = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSynced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSynced = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Collections", wireType)
@@ -6628,6 +6673,25 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExcludedSources = append(m.ExcludedSources, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenVolumeCount", wireType)
+			}
+			m.UnprovenVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesCredentials", wireType)
@@ -8067,6 +8131,26 @@ func (m *RecoverySource) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksDisk = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSynced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSynced = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Collections", wireType)
@@ -11493,6 +11577,25 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExcludedSources = append(m.ExcludedSources, stringValue)
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenVolumeCount", wireType)
+			}
+			m.UnprovenVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesCredentials", wireType)

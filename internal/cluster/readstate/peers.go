@@ -74,7 +74,7 @@ func DecideFromPeers(reports []Report) Answer {
 func (r Report) String() string {
 	switch r {
 	case ReportIncomplete:
-		return "may lack a tombstone"
+		return "may lack a tombstone, or has outage-reads off"
 	case ReportInDoubt:
 		return "has the file as disputed, or has begun to delete it"
 	case ReportDeleted:

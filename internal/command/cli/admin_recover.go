@@ -18,7 +18,7 @@ const waiverHint = `or run "smalti admin recover --declare-loss --yes" and "smal
 
 type recoverCommand struct {
 	Yes         bool     `env:"-" help:"Replace the metadata, or declare the loss. Without it, the command prints what it found and changes nothing."`
-	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk."`
+	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk, or if no log survives and all servers have restarted."`
 	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one, and --declare-loss none that may be restarting."`
 	DeclareLoss bool     `env:"-" help:"Rebuild nothing. List the disks that are not in service and, with --yes, give them up permanently."`
 	KeepVolumes []uint32 `env:"-" placeholder:"VOLUME" help:"With --declare-loss: serve these volumes, although release 0.2.0 may have dropped them. The refusal lists them."`
@@ -103,6 +103,10 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	}
 	if sources := plan.ExcludedSources; len(sources) > 0 {
 		missing = append(missing, fmt.Sprintf("Sources that are not used, since their loss was declared: %s.", strings.Join(sources, ", ")))
+	}
+	if plan.UnprovenVolumeCount > 0 {
+		missing = append(missing, fmt.Sprintf("Volumes whose deletes may be only on absent servers: %d. They would get 503 until you rebuild with all servers but one, %s.",
+			plan.UnprovenVolumeCount, waiverHint))
 	}
 	if ids := plan.IncompleteVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes with fewer than two replicas: %d, such as %v. They would get 503 until you rebuild with a second replica, %s.",

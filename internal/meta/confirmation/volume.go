@@ -70,6 +70,10 @@ func (s *Service) ConfirmVolume(ctx context.Context, deadline time.Time, id uint
 	if !found || id >= restart.GetNextVolume() && key == nil {
 		return false, nil
 	}
+	if status.MayLackDeletes {
+		return false, rpc.Errorf(rpc.Unavailable, "the last rebuild lacked two or more servers, which may have deleted files of volume %d; "+
+			"start them, and run smalti admin recover again; %s", id, readstate.DescribeWaiver(id))
+	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-timeouts.Ping)) // The caller gets the cause before its own timeout.

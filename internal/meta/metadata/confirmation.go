@@ -58,7 +58,11 @@ func (s *State) HasReplicaConfirmed(volumeID, replicaID uint32) bool {
 }
 
 // HasConfirmationQuorum reports whether hasConfirmed holds for a quorum, or for every replica whose loss is not waived.
+// With MayLackDeletes, Replicas may be outdated, so none of them is a quorum.
 func (v *Volume) HasConfirmationQuorum(hasConfirmed replicaset.Predicate) bool {
+	if v.MayLackDeletes {
+		return false
+	}
 	for index := range v.Replicas {
 		if !v.Replicas[index].IsWaived && !hasConfirmed(index) {
 			return v.ReplicaSet().HasConfirmationQuorum(hasConfirmed)

@@ -138,7 +138,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
-		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived,
+		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes,
 		Stripe: s.encodeStripe(volume.Stripe), PendingStripe: s.encodeStripe(volume.PendingStripe), NextStripe: volume.NextStripe,
 		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}

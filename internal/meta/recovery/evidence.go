@@ -18,6 +18,8 @@ type Evidence struct {
 	IsPresent func(disk uint64) bool
 	// HasEveryServer is set if no server is absent that the sources or the operator know, with or without replicas.
 	HasEveryServer bool
+	// MayLackDeletes is set if enough servers are absent to be the only ones with an acknowledged delete.
+	MayLackDeletes bool
 	// HasDeclaredLoss is set if a source knows of a declaration of loss.
 	HasDeclaredLoss bool
 	// HasDiverged reports whether the source of other has seen commands that the history of report's source lacks.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,15 +20,26 @@ type attendance struct {
 	incomplete []string
 	// hasSyncedDeletes is set if a source has seen the cluster at version 3 or later, outside a migration.
 	hasSyncedDeletes bool
+	// hasOnlyDisks is set if no metadata node has a log, and every server has started since it was last in service.
+	// The disks may then be those that a declaration of loss gave up, which none of them knows.
+	hasOnlyDisks bool
+}
+
+// listAbsentServers returns, sorted, the servers that are absent or lack a disk.
+func (a attendance) listAbsentServers(request *protocol.PlanRecoveryRequest) []string {
+	return subtractAddresses(slices.Concat(a.incomplete, subtractAddresses(request.Inventory, a.answering)), nil)
 }
 
 // checkInventory returns the servers that are absent or lack a disk, and an error unless the rebuild may go on without them.
 func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absent []string, err error) {
-	absent = subtractAddresses(slices.Concat(a.incomplete, subtractAddresses(request.Inventory, a.answering)), nil)
+	absent = a.listAbsentServers(request)
 	list := strings.Join(absent, ", ")
 	switch unlisted := subtractAddresses(a.answering, request.Inventory); {
 	case len(request.Inventory) > 0 && len(unlisted) > 0:
 		err = fmt.Errorf("these volume servers answer, but the inventory lacks them: %s. Add them in this spelling, or stop them", strings.Join(unlisted, ", "))
+	case len(absent) == 0 && len(request.Inventory) == 0 && a.hasOnlyDisks:
+		err = errors.New("no metadata node has a log, and every volume server has restarted, so nothing shows that other servers have not replaced these. " +
+			"Add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line")
 	case len(absent) == 0:
 	case !a.hasSyncedDeletes:
 		err = fmt.Errorf("the disks have not completed the migration from cluster version 1 or 2. A delete may be on only one of them, so a rebuild needs every disk. "+
@@ -37,7 +49,7 @@ func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absen
 			"Start them, or add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line", list)
 	case replicaset.CanHideRequest(len(absent)) && len(subtractAddresses(absent, request.AbsentServers)) > 0:
 		err = fmt.Errorf("%d volume servers are absent or lack a disk, and may be the only ones with a saved file or a delete. "+
-			"Start them, or accept that risk with --absent %s", len(absent), strings.Join(absent, ","))
+			"Start them, or add --absent %s. Every file then gets 503 until you rebuild with them, or accept their loss", len(absent), strings.Join(absent, ","))
 	}
 	return absent, err
 }

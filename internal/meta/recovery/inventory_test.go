@@ -21,15 +21,16 @@ func TestInventoryRuleForEverySetOfFourServers(t *testing.T) {
 	for sets := range uint(1 << 16) {
 		answering, incomplete, inventory, named := sets&15, sets>>4&15, sets>>8&15, sets>>12
 		request := &protocol.PlanRecoveryRequest{Inventory: listAddresses(inventory), AbsentServers: listAddresses(named)}
-		for _, hasSyncedDeletes := range []bool{false, true} {
-			absent, err := attendance{listAddresses(answering), listAddresses(incomplete), hasSyncedDeletes}.checkInventory(request)
+		for flags := range 4 {
+			hasSyncedDeletes, hasOnlyDisks := flags&1 != 0, flags&2 != 0
+			absent, err := attendance{listAddresses(answering), listAddresses(incomplete), hasSyncedDeletes, hasOnlyDisks}.checkInventory(request)
 			expectedAbsent, isInventoryComplete := incomplete|inventory&^answering, inventory != 0 && answering&^inventory == 0
-			isAccepted := inventory == 0 || isInventoryComplete
+			isAccepted := inventory == 0 && !hasOnlyDisks || isInventoryComplete
 			if expectedAbsent != 0 {
 				isAccepted = hasSyncedDeletes && isInventoryComplete && (len(absent) == 1 || expectedAbsent&^named == 0)
 			}
 			require.Equal(t, listAddresses(expectedAbsent), absent)
-			require.Equal(t, isAccepted, err == nil, "sets %04x, hasSyncedDeletes %t: %v", sets, hasSyncedDeletes, err)
+			require.Equal(t, isAccepted, err == nil, "sets %04x, flags %02b: %v", sets, flags, err)
 		}
 	}
 }

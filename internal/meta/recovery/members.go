@@ -107,6 +107,17 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 	return absentVoterCount > 0
 }
 
+// mayLackDeletes reports whether absent servers may have deleted a file that the present disks can serve. The members
+// do not matter: servers that were down during their replacement still list each other, and not their successors.
+func (v *MergedVolume) mayLackDeletes(evidence Evidence) bool {
+	hasFiles := v.stored.Subtract(v.deleted).Count() > 0 || v.committed.Subtract(v.deleted).Count() > 0
+	if !hasFiles && v.Stripe == nil && v.Import == nil {
+		return false
+	}
+	// A declaration makes the sources forget the servers that an earlier rebuild lacked.
+	return evidence.MayLackDeletes || v.MayLackDeletes && evidence.HasDeclaredLoss
+}
+
 // reinstateUnlistedReplicas makes a member of each added replica that has a file which no member stores.
 // An earlier rebuild from an outdated replica list has missed it.
 func (v *MergedVolume) reinstateUnlistedReplicas() {

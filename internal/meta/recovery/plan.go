@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -55,12 +56,12 @@ func (*plan) Delete(uint64) error { return nil }
 // planner builds a plan from ranges of volumes, in ascending order.
 type planner struct {
 	*plan
-	sources          []*source
-	servers          *serverSet
-	cluster          metadata.RecoveredCluster // NextVolume follows the last described volume.
-	highestVolume    uint32
-	hasEveryServer   bool // As in Evidence.
-	hasSyncedDeletes bool // As in attendance.
+	sources                        []*source
+	servers                        *serverSet
+	cluster                        metadata.RecoveredCluster // NextVolume follows the last described volume.
+	highestVolume                  uint32
+	hasEveryServer, mayLackDeletes bool // As in Evidence.
+	hasSyncedDeletes               bool // As in attendance.
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
 	imports importStates
@@ -90,7 +91,10 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 		return nil, err
 	}
 	p.allNodes, p.allServers, p.cluster.Loss, p.summary.ExcludedSources = allNodes, allServers, loss.record, loss.excluded
-	p.hasEveryServer = len(p.listIncompleteServers(servers)) == 0 && len(subtractAddresses(request.Inventory, listServerAddresses(servers))) == 0
+	p.servers.addInventory(subtractAddresses(request.Inventory, listServerAddresses(allServers))) // Disks that were declared lost are not awaited.
+	found := p.describeAttendance(servers)
+	p.hasEveryServer = len(found.listAbsentServers(request)) == 0
+	p.mayLackDeletes = replicaset.CanHideRequest(len(subtractAddresses(found.incomplete, nil)))
 	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err
 	}
@@ -115,7 +119,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
-	if p.summary.PartialVolumeCount > 0 {
+	if p.summary.PartialVolumeCount > 0 || p.summary.UnprovenVolumeCount > 0 {
 		p.cluster.Loss.AwaitedDisks = p.servers.listAbsentDisks()
 	}
 	if err := p.mergeImports(servers); err != nil {
@@ -133,15 +137,17 @@ func listServerAddresses(servers []*source) (addresses []string) {
 	return addresses
 }
 
-// listIncompleteServers returns attendance.incomplete.
-func (p *planner) listIncompleteServers(servers []*source) []string {
+func (p *planner) describeAttendance(servers []*source) attendance {
 	lacking := slices.DeleteFunc(slices.Clone(servers), func(server *source) bool { return !server.LacksDisk })
-	return slices.Concat(p.servers.absent, listServerAddresses(lacking))
+	hasLog := len(p.summary.SurvivingNodes)+len(p.summary.RestoredNodes) > 0
+	return attendance{
+		answering: listServerAddresses(servers), incomplete: slices.Concat(p.servers.absent, p.servers.absentWithoutDisk, listServerAddresses(lacking)),
+		hasSyncedDeletes: p.hasSyncedDeletes, hasOnlyDisks: !hasLog && !slices.ContainsFunc(servers, (*source).GetHasSynced),
+	}
 }
 
 func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
-	found := attendance{answering: listServerAddresses(servers), incomplete: p.listIncompleteServers(servers), hasSyncedDeletes: p.hasSyncedDeletes}
-	absent, err := found.checkInventory(request)
+	absent, err := p.describeAttendance(servers).checkInventory(request)
 	if err != nil {
 		p.summary.Refusal = err.Error()
 	}
@@ -278,6 +284,9 @@ func (p *planner) addVolume(volume *MergedVolume) error {
 	p.summary.DisputedIds = volume.appendFileIDs(p.summary.DisputedIds, disputedKeys)
 	if volume.MayLackFiles {
 		p.summary.PartialVolumeCount++
+	}
+	if volume.MayLackDeletes {
+		p.summary.UnprovenVolumeCount++
 	}
 	if !volume.hasQuorum() {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)

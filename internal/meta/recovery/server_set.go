@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ type serverSet struct {
 	byDisk      map[uint64]*metadata.Server
 	absent      []string
 	answerCount int
+	// absentWithoutDisk has the absent servers that only this rebuild's inventory, or that of an earlier one, names.
+	absentWithoutDisk []string
 	// moveSources has the disks of which a replica was being moved.
 	moveSources map[uint64]bool
 	// minCapacityBytes stands for the capacity of an absent disk, which a cluster of three servers needs for new volumes.
@@ -121,9 +124,20 @@ func (s *serverSet) addRememberedServers(sources []*source) {
 	for _, described := range sources {
 		newest, unlisted = newest.SelectNewer(described.ServerList), append(unlisted, described.UnlistedServers...)
 	}
+	var inventory []string
 	for _, server := range slices.Concat(newest.GetServers(), unlisted) {
-		s.findServerID(&protocol.VolumeMember{Disk: server.Disk, Location: &protocol.Location{Address: server.Address}})
+		if server.Disk == 0 {
+			inventory = append(inventory, strings.Clone(server.Address))
+		} else {
+			s.findServerID(&protocol.VolumeMember{Disk: server.Disk, Location: &protocol.Location{Address: server.Address}})
+		}
 	}
+	s.addInventory(inventory)
+}
+
+// addInventory adds to absentWithoutDisk those addresses that no source has or remembers.
+func (s *serverSet) addInventory(addresses []string) {
+	s.absentWithoutDisk = subtractAddresses(slices.Concat(s.absentWithoutDisk, addresses), slices.Collect(maps.Keys(s.byAddress)))
 }
 
 func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
@@ -133,6 +147,9 @@ func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
 				disks = append(disks, &protocol.ListedServer{Address: server.Location.Address, Disk: disk.ID})
 			}
 		}
+	}
+	for _, address := range s.absentWithoutDisk {
+		disks = append(disks, &protocol.ListedServer{Address: address})
 	}
 	return disks
 }

@@ -56,7 +56,7 @@ func (o *Overview) assess(probeResults []error) {
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown
 	case !o.hasMajority():
 		o.Uploads = newVerdict(LevelFailing, "refused with 503")
-		o.Reads = newVerdict(LevelFailing, "refused with 503, except in volumes whose replicas all run; see docs/outage-reads.md")
+		o.Reads = newVerdict(LevelFailing, "refused with 503, except in volumes whose replicas all run with outage-reads; see docs/outage-reads.md")
 		o.Data = newVerdict(LevelUnknown, "unknown: volume servers cannot report without a majority")
 	default:
 		unknown := newVerdict(LevelUnknown, "unknown: %s is not ready, so ask another metadata node", o.Address)

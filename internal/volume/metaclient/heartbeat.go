@@ -61,6 +61,11 @@ func DrawHeartbeatInterval(wasDeferred bool) time.Duration {
 // RequestHeartbeat sends the next heartbeat early. It does not block.
 func (s *Session) RequestHeartbeat() { s.heartbeats.wake.Notify() }
 
+// HasSynced reports whether any heartbeat has succeeded, and the metadata nodes do not refuse the server.
+func (s *Session) HasSynced() bool {
+	return s.heartbeats.lastSyncTime.Load() != nil && s.refusal.Load() == nil
+}
+
 // HasSyncedWithin reports whether a heartbeat that started less than maxAge ago has succeeded, and its changes are applied.
 func (s *Session) HasSyncedWithin(maxAge time.Duration) bool {
 	syncTime := s.heartbeats.lastSyncTime.Load()

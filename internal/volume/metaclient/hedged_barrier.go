@@ -9,12 +9,12 @@ import (
 // a minority is hidden, so that only an outage makes the replicas ask each other.
 const barrierHedgeDelay = 150 * time.Millisecond
 
-// PermitsPeerReads reports whether every delete that this server has not applied has a coordinator. When it
-// returns, the server has applied the tombstones up to the slot of every volume state that was read before the call.
+// PermitsPeerReads reports whether Config.OutageReads is set, and every delete that this server has not applied has a coordinator.
+// When it returns, the server has applied the tombstones up to the slot of every volume state that was read before the call.
 func (s *Session) PermitsPeerReads() bool {
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
-	return s.feed.permitsPeerReads && s.refusal.Load() == nil && !s.mayHaveReplacedLog()
+	return s.config.OutageReads && s.feed.permitsPeerReads && s.refusal.Load() == nil && !s.mayHaveReplacedLog()
 }
 
 // EndPeerReads precedes the start of a rebuilt log, whose answers may differ from those of the log that the replicas know.
@@ -28,7 +28,11 @@ func (s *Session) mayHaveReplacedLog() bool {
 
 // WaitForHedgedBarrier is WaitForBarrier that also calls hedge if the barrier fails or is late, or if the
 // last one was. It returns nil and no error if hedge succeeds first. hedge has returned when it returns.
+// Without Config.OutageReads, it never calls hedge.
 func (s *Session) WaitForHedgedBarrier(ctx context.Context, deadline time.Time, hedge func(context.Context) (isDecided bool)) (*Barrier, error) {
+	if !s.config.OutageReads {
+		return s.WaitForBarrier(ctx, deadline)
+	}
 	current := s.startBarrier()
 	if !s.isBarrierLate.Load() && current.wait(ctx, time.Now().Add(barrierHedgeDelay)) && current.err == nil {
 		return current, nil

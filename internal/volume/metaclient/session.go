@@ -31,6 +31,9 @@ type Config struct {
 	MetadataAddresses []string
 	// GetCertificateExpiry returns a Unix time, or 0 without TLS.
 	GetCertificateExpiry func() int64
+	// OutageReads lets the replicas of a volume decide reads for each other while the barrier fails.
+	// They cannot tell an outage from their own replacement, so they may then serve a deleted file.
+	OutageReads bool
 
 	Version *version.Active
 	// Witness has the history that the metadata nodes must have. The session advances it.

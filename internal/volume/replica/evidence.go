@@ -61,6 +61,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 	source := m.session.DescribeSource()
 	source.MaxClusterVersion = uint32(version.MaxCluster)
 	source.LacksDisk = len(offers) < len(m.config.Disks.DescribeDisks())
+	source.HasSynced = m.session.HasSynced()
 	collections := m.session.GetCollections()
 	source.ImportSettings, source.Offers = m.session.GetImportSettings(), offers
 	for _, d := range m.selectDisks(func(d *Disk) bool {

@@ -53,6 +53,8 @@ type Config struct {
 	JournalDirectory string
 	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
 	DisableJournal, DirectLargeFiles bool
+	// OutageReads is that of metaclient.Config. Optional.
+	OutageReads bool
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.
