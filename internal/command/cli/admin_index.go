@@ -86,7 +86,8 @@ func (c *listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand)
 		return err
 	}
 	defer cluster.Close()
-	if err := (clusterfiles.Content{Cluster: cluster}).CheckArchiveConfirmed(ctx); err != nil {
+	// The confirmation follows a rebuild or a restart of the metadata by a few seconds.
+	if err := cluster.RetryCall(ctx, func() error { return clusterfiles.Content{Cluster: cluster}.CheckArchiveConfirmed(ctx) }); err != nil {
 		return err
 	}
 	files, err := clusterfiles.NewArchiveStorage(cluster).ListFiles(ctx)
