@@ -25,9 +25,11 @@ func (s *State) ListUnheldFiles(volumeID, replica uint32) (files UnheldFiles) {
 }
 
 // ListKeysWithoutHolder is ListLiveKeys for the files that no replica is known to hold, apart from those on lost disks.
+// While a stripe has a shard on another disk, it counts as the holder of all files, as its index replicas do: only those can tell which files it still has.
 func (s *State) ListKeysWithoutHolder(volumeID, firstKey uint32, limit int) (keys []uint32) {
 	volume := s.Volume(volumeID)
-	if volume == nil {
+	isUndeclared := func(member ShardMember) bool { return !s.IsDiskLost(member.Server, member.Disk) }
+	if volume == nil || s.NewShardCounter(isUndeclared).CountShards(volume) > 0 {
 		return nil
 	}
 	survivors := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica ReplicaPlacement) bool { return s.IsDiskLost(replica.Server, replica.Disk) })
