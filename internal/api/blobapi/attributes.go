@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 const (
@@ -26,6 +28,21 @@ type Attributes struct {
 // Normalize returns the nearest attributes that are safe in a header. A time that is absent, or in the
 // future, becomes the current time: Last-Modified must not be after Date (RFC 9110, section 8.8.2.1).
 func (a Attributes) Normalize() Attributes {
+	if isWindowsPath := strings.HasPrefix(a.Name, `\`) || strings.Index(a.Name, `:\`) == 1; isWindowsPath {
+		a.Name = trimDirectory(a.Name)
+	}
+	return a.sanitize()
+}
+
+// NormalizeUpload is Normalize for an upload with token. That of a restore keeps a Windows path, which release 0.1.0 stored as the name.
+func (a Attributes) NormalizeUpload(token string) Attributes {
+	if strings.HasPrefix(token, protocol.RestoreTokenPrefix) {
+		return a.sanitize()
+	}
+	return a.Normalize()
+}
+
+func (a Attributes) sanitize() Attributes {
 	if now := time.Now().Unix(); a.ModifiedAt <= 0 || a.ModifiedAt > now {
 		a.ModifiedAt = now
 	}
@@ -35,9 +52,6 @@ func (a Attributes) Normalize() Attributes {
 
 // normalizeName returns UTF-8 text of at most maxNameLength bytes, without control characters.
 func normalizeName(name string) string {
-	if isWindowsPath := strings.HasPrefix(name, `\`) || strings.Index(name, `:\`) == 1; isWindowsPath {
-		name = trimDirectory(name)
-	}
 	if !utf8.ValidString(name) {
 		name = decodeLatin1(name)
 	}

@@ -86,7 +86,7 @@ func (u *Upload) openBody(body io.Reader, isRawForm bool) (*Content, error) {
 		c.HasTimestamp = true
 		c.Attributes.ModifiedAt, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
 	}
-	c.Attributes = c.Attributes.Normalize()
+	c.Attributes = c.Attributes.NormalizeUpload(u.Token)
 	return c, c.Attributes.EnforceType(limits)
 }
 

@@ -118,7 +118,7 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.Normalize()
+	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.NormalizeUpload(request.Token)
 	err = attributes.EnforceType(limits)
 	return makeTarget(local, id, attributes), err
 }
