@@ -23,6 +23,8 @@ type progressLog struct {
 	backup *backup
 	// indexFiles has the files that a new point may use, by SourceId. It does not change after loadProgress.
 	indexFiles map[string]*repository.IndexFile
+	// previousParts has the import volumes of the previous manifest, by reserved id. It does not change either.
+	previousParts map[uint32][]*repository.VolumeSummary
 
 	mutex   sync.Mutex
 	volumes map[uint32]*repository.VolumeSummary
@@ -38,6 +40,7 @@ func (b *backup) loadProgress(ctx context.Context, runs *repository.RunListing) 
 	l := &progressLog{
 		backup: b, indexFiles: map[string]*repository.IndexFile{}, unwritten: new(repository.Progress),
 		volumes: map[uint32]*repository.VolumeSummary{}, segments: map[uint32][]*repository.PendingSegment{}, isReduced: map[uint32]bool{},
+		previousParts: repository.GroupImportVolumes(b.previous.GetVolumes()),
 	}
 	add := func(progress *repository.Progress) {
 		for _, summary := range progress.Volumes {

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
 var errReplacedVolume = errors.New("the cluster has given its id to another volume, so its history has diverged; " +
@@ -46,7 +47,11 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 	live := bitmap.Bitmap(v.export.Committed).Subtract(v.export.Deleted)
 	// After a waiver or a rollback, such a key may have other content.
 	removed := v.record.Tombstones.Intersect(live)
-	deletedCount, missingCount := v.recordDeletes(live)
+	deleted, missingCount := v.recordDeletes(live)
+	deletedCount, err := v.countDeletedFiles(ctx, deleted)
+	if err != nil {
+		return err
+	}
 	if missingCount == 0 {
 		for _, deletion := range v.record.Deletions {
 			if deletion.Generation < v.generation && deletion.TimeMs <= v.run.ErasureTimeMs {
@@ -125,9 +130,9 @@ func addRepairHint(err error) error {
 	return err
 }
 
-// recordDeletes adds the tombstones of the export. It counts the stored files that they delete before their expiry, and
+// recordDeletes adds the tombstones of the export. It returns the stored files that they delete before their expiry, and counts
 // those that the cluster has neither saved nor deleted. The latter stay live until an operator confirms their loss.
-func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (deletedCount, missingCount uint64) {
+func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (unexpired bitmap.Bitmap, missingCount uint64) {
 	record, wasLive := v.record, v.record.ListLiveKeys()
 	record.Tombstones = record.Tombstones.Subtract(live)
 	record.Tombstones.AddAll(v.export.Deleted)
@@ -140,7 +145,7 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (deletedCount, missingCou
 			deleted.Add(key)
 		case isDropADelete || record.Tombstones.Contains(key):
 			deleted.Add(key)
-			deletedCount++
+			unexpired.Add(key)
 		default:
 			missing.Add(key)
 		}
@@ -154,7 +159,30 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (deletedCount, missingCou
 	}
 	record.Tombstones.AddAll(deleted)
 	record.Deletions = append(record.Deletions, &repository.Deletion{Generation: v.generation, TimeMs: now.UnixMilli(), Keys: slices.Collect(deleted.Keys())})
-	return deletedCount, uint64(missing.Count())
+	return unexpired, uint64(missing.Count())
+}
+
+// countDeletedFiles returns how many of keys count toward a mass delete. Those of an import volume need an id in the previous backup,
+// since an importer also deletes its earlier maps, and the files that it has not published.
+func (v *volumeCopy) countDeletedFiles(ctx context.Context, keys bitmap.Bitmap) (fileCount uint64, _ error) {
+	source := v.record.Description.Import.GetSource()
+	if source == 0 || keys.Count() == 0 {
+		return uint64(keys.Count()), nil
+	}
+	var entries []needlemap.Entry
+	state, err := v.repository.ReadImportState(ctx, v.progress.previousParts[source])
+	if err == nil {
+		entries, _, err = v.repository.ReadMap(ctx, v.backup.previous, state)
+	}
+	if errors.Is(err, repository.ErrDamaged) {
+		return uint64(keys.Count()), nil
+	}
+	for _, entry := range entries {
+		if part, key := protocol.UnpackFile(entry.File); part == v.id && keys.Contains(key) {
+			fileCount++
+		}
+	}
+	return fileCount, err
 }
 
 // isDropADelete reports whether the cluster has dropped the volume since all its files were deleted, and not for a waiver.

@@ -13,46 +13,17 @@ import (
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
-// readPackedFile returns the content of a file of an import volume, or nil if the backup lacks it.
-func (s Source) readPackedFile(ctx context.Context, file uint64) ([]byte, error) {
-	id, key := protocol.UnpackFile(file)
-	summary := s.Manifest.FindVolume(id)
-	if summary == nil {
-		return nil, nil
-	}
-	volume, err := s.Repository.ReadVolume(ctx, summary)
-	if err != nil {
-		return nil, err
-	}
-	return s.Repository.ReadFile(ctx, volume, key)
-}
+// importVolumes is a result of repository.GroupImportVolumes.
+type importVolumes = map[uint32][]*repository.VolumeSummary
 
-// indexMaps returns, by reserved id, an import volume with the last map.
-func (s Source) indexMaps() map[uint32]*repository.VolumeSummary {
-	parts := map[uint32]*repository.VolumeSummary{}
-	for _, summary := range s.Manifest.Volumes {
-		if summary.MapVersion > parts[summary.ImportSource].GetMapVersion() {
-			parts[summary.ImportSource] = summary
-		}
-	}
-	return parts
-}
-
-// readMap returns the entries of the map that part names. part may be nil.
-func (s Source) readMap(ctx context.Context, part *repository.VolumeSummary) ([]needlemap.Entry, error) {
-	if part == nil {
-		return nil, nil
-	}
-	volume, err := s.Repository.ReadVolume(ctx, part)
+// readMap returns the state of the reserved volume with the import volumes parts, and the entries of its map. Either may be nil.
+func (s Source) readMap(ctx context.Context, parts []*repository.VolumeSummary) (*protocol.ImportState, []needlemap.Entry, error) {
+	state, err := s.Repository.ReadImportState(ctx, parts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	encoded, err := s.readPackedFile(ctx, volume.Description.Import.GetMapFile())
-	if encoded == nil || err != nil {
-		return nil, err
-	}
-	entries, _, err := needlemap.Decode(encoded)
-	return entries, err
+	entries, _, err := s.Repository.ReadMap(ctx, s.Manifest, state)
+	return state, entries, err
 }
 
 func addPackedFile(files names.FileSet, file uint64) {
@@ -83,7 +54,7 @@ func newUnissuedIDError(id string) error {
 }
 
 // resolveIDs ignores the ids of volumes that the backup lacks, unless they are reserved for imports.
-func (s Source) resolveIDs(ctx context.Context, ids []fileid.ID) (*resolvedIDs, error) {
+func (s Source) resolveIDs(ctx context.Context, parts importVolumes, ids []fileid.ID) (*resolvedIDs, error) {
 	resolved := &resolvedIDs{files: names.FileSet{}, damage: map[uint32]error{}}
 	byVolume, needles := map[uint32][]fileid.ID{}, []fileid.Needle(nil)
 	for _, id := range ids {
@@ -98,9 +69,9 @@ func (s Source) resolveIDs(ctx context.Context, ids []fileid.ID) (*resolvedIDs, 
 			return nil, err
 		}
 	}
-	chunks, err := s.addNeedles(ctx, resolved, needles)
+	chunks, err := s.addNeedles(ctx, resolved, parts, needles)
 	if err == nil {
-		_, err = s.addNeedles(ctx, resolved, chunks)
+		_, err = s.addNeedles(ctx, resolved, parts, chunks)
 	}
 	return resolved, err
 }
@@ -121,12 +92,11 @@ func (s Source) addFiles(ctx context.Context, resolved *resolvedIDs, volumeID ui
 }
 
 // addNeedles adds the files of imported ids, and returns the ids of their chunks.
-func (s Source) addNeedles(ctx context.Context, resolved *resolvedIDs, needles []fileid.Needle) (chunks []fileid.Needle, _ error) {
+func (s Source) addNeedles(ctx context.Context, resolved *resolvedIDs, parts importVolumes, needles []fileid.Needle) (chunks []fileid.Needle, _ error) {
 	bySource := map[uint32][]fileid.Needle{}
 	for _, needle := range needles {
 		bySource[needle.Volume] = append(bySource[needle.Volume], needle)
 	}
-	parts := s.indexMaps()
 	for source, needles := range bySource {
 		sourceChunks, isFinal, err := s.addMappedNeedles(ctx, resolved, parts[source], needles)
 		if err := resolved.recordDamage(source, err); err != nil {
@@ -142,16 +112,12 @@ func (s Source) addNeedles(ctx context.Context, resolved *resolvedIDs, needles [
 	return chunks, nil
 }
 
-// addMappedNeedles is addNeedles for the map that part names. isFinal has the needles that the tombstones of their files delete for good.
+// addMappedNeedles is addNeedles for one reserved volume. isFinal has the needles that the tombstones of their files delete for good.
 func (s Source) addMappedNeedles(
-	ctx context.Context, resolved *resolvedIDs, part *repository.VolumeSummary, needles []fileid.Needle,
+	ctx context.Context, resolved *resolvedIDs, parts []*repository.VolumeSummary, needles []fileid.Needle,
 ) (chunks []fileid.Needle, isFinal map[fileid.Needle]bool, _ error) {
-	entries, err := s.readMap(ctx, part)
+	state, entries, err := s.readMap(ctx, parts)
 	if len(entries) == 0 || err != nil {
-		return nil, nil, err
-	}
-	volume, err := s.Repository.ReadVolume(ctx, part)
-	if err != nil {
 		return nil, nil, err
 	}
 	byKey := map[uint64][]needlemap.Entry{}
@@ -164,10 +130,12 @@ func (s Source) addMappedNeedles(
 		}
 	}
 	isFinal = map[fileid.Needle]bool{}
+	isUnmapped := map[fileid.Needle]bool{}
 	for _, needle := range needles {
 		candidates := byKey[needle.Key]
 		index := slices.IndexFunc(candidates, func(entry needlemap.Entry) bool { return entry.Cookie == needle.Cookie })
 		if len(candidates) == 0 {
+			isUnmapped[needle] = true
 			continue
 		} else if index < 0 {
 			return nil, nil, newUnissuedIDError(needle.String())
@@ -175,13 +143,31 @@ func (s Source) addMappedNeedles(
 		for _, file := range candidates[index].ListFiles() {
 			addPackedFile(resolved.files, file)
 		}
-		list, err := s.readPackedFile(ctx, candidates[index].ChunkList)
+		list, err := s.Repository.ReadPackedFile(ctx, s.Manifest, candidates[index].ChunkList)
 		if err != nil {
 			return nil, nil, err
 		}
-		chunks, isFinal[needle] = append(chunks, needlemap.DecodeChunkList(list)...), volume.Description.Import.GetIsSwitched()
+		chunks, isFinal[needle] = append(chunks, needlemap.DecodeChunkList(list)...), state.IsSwitched
 	}
-	return chunks, isFinal, nil
+	return chunks, isFinal, checkTruncation(state.Source, entries, isUnmapped)
+}
+
+// checkTruncation fails if a needle of isUnmapped is the id of one of entries without its last hex digits.
+// Any other needle that the map lacks may have been deleted before its import, or saved after it.
+func checkTruncation(source uint32, entries []needlemap.Entry, isUnmapped map[fileid.Needle]bool) error {
+	const bitsPerDigit, cookieBits = 4, 32
+	if len(isUnmapped) == 0 {
+		return nil
+	}
+	for _, entry := range entries {
+		for prefix := (fileid.Needle{Volume: source, Key: entry.Key, Cookie: entry.Cookie}); prefix.Key != 0; {
+			prefix.Key, prefix.Cookie = prefix.Key>>bitsPerDigit, uint32(prefix.Key)<<(cookieBits-bitsPerDigit)|prefix.Cookie>>bitsPerDigit
+			if isUnmapped[prefix] {
+				return newUnissuedIDError(prefix.String())
+			}
+		}
+	}
+	return nil
 }
 
 // readRecordedDeletes returns the needles of a reserved volume that were deleted before their cutover or their import.

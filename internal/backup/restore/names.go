@@ -23,6 +23,8 @@ type restoredNames struct {
 	snapshot *indexcopy.Snapshot
 	// liveFiles, unless nil, selects the objects of an earlier point.
 	liveFiles names.FileSet
+	// damage is set unless isLoadable is.
+	damage error
 }
 
 func (n restoredNames) isSelected(object *names.StoredObject) bool {
@@ -37,8 +39,10 @@ func (r *restore) openNames(ctx context.Context) (restoredNames, error) {
 	snapshot, err := indexcopy.OpenSnapshot(ctx, r.Repository, r.Manifest.Index, indexcopy.GetCurrentPoint(r.Manifest.Index))
 	if errors.Is(err, repository.ErrDamaged) && r.SkipsDamage {
 		return r.openEarlierNames(ctx, err)
+	} else if errors.Is(err, repository.ErrDamaged) {
+		return restoredNames{damage: fmt.Errorf("the name index: %w", err)}, nil
 	} else if err != nil {
-		return restoredNames{}, recordDamage(&r.failures, 0, fmt.Errorf("the name index: %w", err))
+		return restoredNames{}, fmt.Errorf("the name index: %w", err)
 	}
 	r.objectFiles = names.FileSet{}
 	if err := snapshot.VisitFiles(ctx, func(_ *names.StoredObject, id fileid.ID) { r.objectFiles.AddFile(id) }); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 )
@@ -50,6 +51,9 @@ type restore struct {
 	// now is by the new cluster's clocks.
 	now      time.Time
 	excluded *resolvedIDs
+	// parts has the import volumes that are restored, and importStates a cached readImportState for each of its keys.
+	parts        importVolumes
+	importStates map[uint32]func() (*protocol.ImportState, error)
 	// objectFiles has the files that the backup's last index names. It is nil if that is not known.
 	objectFiles names.FileSet
 	// segmentSlots and uploadSlots have an element for each segment and each upload in progress.
@@ -68,7 +72,8 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, err
 	}
 	r.now = time.UnixMilli(cluster.EarliestTimeMs)
-	if r.excluded, err = r.resolveIDs(ctx, r.ExcludedIDs); err != nil {
+	r.indexImports(ctx)
+	if r.excluded, err = r.resolveIDs(ctx, r.parts, r.ExcludedIDs); err != nil {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
@@ -105,7 +110,11 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		group.Go(func() error { return load.Finish(groupCtx, backupNames.snapshot, backupNames.isSelected) })
 	}
 	group.Go(func() error { return r.restoreVolumes(groupCtx) })
-	if err := cmp.Or(group.Wait(), r.failures.Join("are incomplete, and their missing files get 503; run the restore again; --skip-damaged gives up the files that no repetition can restore")); err != nil {
+	err = group.Wait()
+	if backupNames.damage != nil {
+		r.failures.Add(0, backupNames.damage)
+	}
+	if err := cmp.Or(err, r.failures.Join("are incomplete, and their missing files get 503; run the restore again; --skip-damaged gives up the files that no repetition can restore")); err != nil {
 		return false, err
 	}
 	return r.finish(ctx, index)
@@ -184,6 +193,8 @@ func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinishe
 	if err := clusterclient.VisitVolumes(ctx, r.Cluster, func(listed *protocol.VolumeDigest) { isComplete[listed.Volume] = !listed.IsBeingRestored }); err != nil {
 		return false, err
 	}
+	source := r.Manifest.Cluster
+	settings := source.GetImportSettings()
 	for _, summary := range r.Manifest.Volumes {
 		if !isRestored(summary) || isComplete[summary.Volume] {
 			continue
@@ -191,6 +202,10 @@ func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinishe
 		if _, err := r.readVolume(ctx, summary); !r.SkipsDamage || !errors.Is(err, repository.ErrDamaged) {
 			cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
 			return err == nil && cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring, err // Another host may have finished.
+		}
+		if summary.IsArchive || summary.ImportSource != 0 && !settings.GetIsFinished() {
+			// Its recorded deletes or its cutover are lost, so a map, SeaweedFS or a later pass could supply deleted files.
+			settings = importphase.SuspendSettings(settings)
 		}
 	}
 	if index != nil {
@@ -201,9 +216,8 @@ func (r *restore) finish(ctx context.Context, index *indexcopy.Index) (isFinishe
 	if err := r.recordExcludedNeedles(ctx); err != nil {
 		return false, err
 	}
-	source := r.Manifest.Cluster
 	err := r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
-		Action: protocol.ChangeRestoreRequest_FINISH, ImportSettings: source.GetImportSettings(), NextVolume: source.GetNextVolume(),
+		Action: protocol.ChangeRestoreRequest_FINISH, ImportSettings: settings, NextVolume: source.GetNextVolume(),
 		SkippedVolumes: slices.DeleteFunc(slices.Clone(source.GetSkippedVolumes()), func(ids *protocol.VolumeIDRange) bool { return ids.Last >= source.NextVolume }),
 	})
 	return err == nil, err

@@ -44,15 +44,16 @@ type undelete struct {
 	// listed has the files of IDs, and spellings their texts by the ids that this package signs.
 	listed    names.FileSet
 	spellings map[uint64]string
-	// mapParts is the result of indexMaps.
-	mapParts     map[uint32]*repository.VolumeSummary
+	// parts includes the dropped import volumes, whose files the backup retains.
+	parts        importVolumes
 	segmentSlots chan struct{}
 	failures     clusterclient.VolumeFailures
 }
 
 // Undelete saves the selected files of the backup that the cluster has deleted, under new ids. It skips the expired ones.
 func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
-	u := &undelete{UndeleteConfig: config, spellings: map[uint64]string{}, mapParts: config.indexMaps(), segmentSlots: make(chan struct{}, config.SegmentConcurrency)}
+	u := &undelete{UndeleteConfig: config, spellings: map[uint64]string{}, segmentSlots: make(chan struct{}, config.SegmentConcurrency)}
+	u.parts = repository.GroupImportVolumes(u.Manifest.Volumes)
 	if u.cluster, err = clusterclient.Call(ctx, u.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest)); err != nil {
 		return err
 	} else if u.cluster.IsRestoring {
@@ -63,7 +64,7 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 			return fmt.Errorf("the backup has no collection %q", name)
 		}
 	}
-	resolved, err := u.resolveIDs(ctx, u.IDs)
+	resolved, err := u.resolveIDs(ctx, u.parts, u.IDs)
 	if err != nil {
 		return err
 	}
@@ -164,7 +165,7 @@ func (u *undelete) listOldIDs(ctx context.Context, volume *repository.Volume, ke
 	if err != nil {
 		return nil, err
 	}
-	entries, err := u.readMap(ctx, u.mapParts[source])
+	_, entries, err := u.readMap(ctx, u.parts[source])
 	for _, entry := range entries {
 		needle := fileid.Needle{Volume: source, Key: entry.Key, Cookie: entry.Cookie}
 		if part, key := protocol.UnpackFile(entry.File); part == description.Id && !isRecorded[needle] {

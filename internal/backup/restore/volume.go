@@ -168,11 +168,12 @@ func (r *restore) recordTombstones(ctx context.Context, volume uint32, keys bitm
 }
 
 func (r *restore) createVolume(ctx context.Context, summary *repository.VolumeSummary, description *protocol.VolumeDescription, nextKey uint32) error {
-	if state := description.Import; state != nil && !state.IsArchive {
-		state.Revision = 1 // That of the source may count its rebuilds.
-		if summary.IsMapUnsettled {
-			state.MapFile = 0 // The next import copies the volume again.
+	if summary.ImportSource != 0 && !summary.IsArchive {
+		state, err := r.importStates[summary.ImportSource]()
+		if err != nil {
+			return err
 		}
+		description.Import = state
 	}
 	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
 		Action: protocol.ChangeRestoreRequest_CREATE_VOLUME, Volume: description, NextKey: nextKey, SizeBytes: summary.LiveBytes + overheadBytesPerFile*summary.LiveCount,

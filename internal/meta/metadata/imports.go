@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
@@ -103,10 +104,18 @@ func (c *contents) indexPart(volume *Volume, isMember bool) {
 	c.importParts.set(source, new(slices.Clone(c.listParts(source)).update(volume.ID, isMember)))
 }
 
-// AreImportsBlocked reports whether an unfinished import is suspended.
+// AreImportsBlocked reports whether the import is suspended, and either unfinished or without the map or an archive of a cutover.
 func (s *State) AreImportsBlocked() bool {
-	phase := s.GetImportPhase()
-	return phase.IsSuspended() && !phase.IsFinished()
+	phase, c := s.GetImportPhase(), s.current.Load()
+	isIncomplete := func(source uint32) bool {
+		state, parts := c.getImport(source)
+		return isMapLost(state, parts) || c.lacksArchives(source, state)
+	}
+	return phase.IsSuspended() && (!phase.IsFinished() || slices.ContainsFunc(s.ListImportSources(0, math.MaxInt), isIncomplete))
+}
+
+func (c *contents) lacksArchives(source uint32, state *protocol.ImportState) bool {
+	return len(c.getDeleteArchives(source)) < int(state.GetArchiveCount())
 }
 
 // DescribeImport returns the state of a reserved volume, and the ids of its import volumes and archives.
@@ -115,7 +124,7 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 	state, parts := c.getImport(source)
 	response = &protocol.LookupImportResponse{Settings: s.ImportSettings(), State: state, PrivateClass: s.Collections().FindImportClass(source)}
 	isSuspended, unknown := s.GetImportPhase().IsSuspended(), c.listUnknownVolumes()
-	if len(c.getDeleteArchives(source)) < int(state.GetArchiveCount()) {
+	if c.lacksArchives(source, state) {
 		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.
 		response.MayHaveAbsentParts = isSuspended || !s.HasDeclaredLoss() && len(unknown) > 0 && !unknown[0].IsLost
 	} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // A restore from a backup makes the ids that the bootstrap has reserved one unknown range, with its id. Each volume that it creates there
@@ -164,9 +165,11 @@ func (t transition) finishRestore(request *protocol.ChangeRestoreRequest, ids *V
 	ranges[len(ranges)-1].RestoreId = ids.RestoreId
 	t.unknownVolumes.Store(new(append(ranges, t.listUnknownVolumes()[1:]...)))
 	previous, source := t.importSettings.Load(), request.ImportSettings
+	// As after a waiver, the deletes since a cutover must be repeated before the loss of its map undoes it.
+	hasLostMap := t.version.Get() >= version.Cluster5 && len(t.listLostMaps()) > 0
 	t.importSettings.Store(&protocol.ImportSettings{
 		Revision: previous.Revision + 1, FirstReserved: previous.FirstReserved, EndReserved: previous.EndReserved, ExcludedBounds: previous.ExcludedBounds, OldMasters: source.GetOldMasters(),
-		IsFinished: source.GetIsFinished(), IsSuspended: previous.IsSuspended || source.GetIsSuspended(), SuspendsCutovers: source.GetSuspendsCutovers(),
+		IsFinished: source.GetIsFinished(), IsSuspended: previous.IsSuspended || source.GetIsSuspended() || hasLostMap, SuspendsCutovers: source.GetSuspendsCutovers(),
 	})
 	return nil
 }

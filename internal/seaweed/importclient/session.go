@@ -150,7 +150,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	for _, part := range parts {
 		// An upload that was interrupted may have left copies without a commit.
 		used := bitmap.Bitmap(part.Committed)
-		for key := range part.NextKey % fileid.KeyLimit {
+		for key := range countGrantedKeys(part) {
 			used.Add(key)
 		}
 		for key := range used.Subtract(part.Deleted).Subtract(*referenced[part.Volume]).Keys() {
@@ -158,6 +158,14 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 		}
 	}
 	return files
+}
+
+// countGrantedKeys returns 0 for a part of a rebuild or a restore, which set NextKey to one of the two highest values without a grant.
+func countGrantedKeys(part *protocol.ImportPart) uint32 {
+	if part.NextKey >= fileid.KeyLimit-1 {
+		return 0
+	}
+	return part.NextKey
 }
 
 // Close releases the lease. It does not commit.

@@ -1,0 +1,53 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// indexImports sets parts and importStates.
+func (r *restore) indexImports(ctx context.Context) {
+	restored := slices.DeleteFunc(slices.Clone(r.Manifest.Volumes), func(summary *repository.VolumeSummary) bool { return !isRestored(summary) })
+	r.parts, r.importStates = repository.GroupImportVolumes(restored), map[uint32]func() (*protocol.ImportState, error){}
+	for source, parts := range r.parts {
+		r.importStates[source] = sync.OnceValues(func() (*protocol.ImportState, error) { return r.readImportState(ctx, parts) })
+	}
+}
+
+// readImportState returns the state with which all of parts are created. No later run can change it, so it names only a map that can be restored.
+// Without a map, the next pass copies the volume again. After a cutover, the end of the restore first suspends the import.
+func (r *restore) readImportState(ctx context.Context, parts []*repository.VolumeSummary) (*protocol.ImportState, error) {
+	state, err := r.Repository.ReadImportState(ctx, parts)
+	if err != nil {
+		return nil, err
+	}
+	state.Revision = 1 // That of the source may count its rebuilds.
+	isUsable, err := r.isMapUsable(ctx, state, parts)
+	if errors.Is(err, repository.ErrDamaged) {
+		const hint = `"smalti admin imports" shows what its loss requires`
+		err = r.skipDamage(parts[0].Volume, fmt.Errorf("the map of the imported volume %d is unusable (%s): %w", state.Source, hint, err))
+	}
+	if !isUsable {
+		state.MapFile = 0
+	}
+	return state, err
+}
+
+func (r *restore) isMapUsable(ctx context.Context, state *protocol.ImportState, parts []*repository.VolumeSummary) (bool, error) {
+	if !state.IsSwitched && state.MapFile != 0 {
+		// An importer would take the files of a skipped part for deleted ones, although SeaweedFS still has them.
+		for _, part := range parts {
+			if _, err := r.Repository.ReadVolume(ctx, part); err != nil || part.IsMapUnsettled {
+				return false, err
+			}
+		}
+	}
+	_, isFound, err := r.Repository.ReadMap(ctx, r.Manifest, state)
+	return isFound, err
+}
