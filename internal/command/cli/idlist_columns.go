@@ -31,6 +31,8 @@ var (
 	csvColumnPattern = regexp.MustCompile(`^ *"(?:[^"]|"")*"`)
 	// firstColumnPattern matches the first column and its separator, in a line without tabs.
 	firstColumnPattern = regexp.MustCompile(`^ *(` + quotedSyntax + `|[^\s",;|?]*?` + idSyntax + `(?:\.\w+)?) *[,;|]`)
+	// openEscapePattern matches the start of a numeric escape of a URL, JSON or a program's output, at the end of a text.
+	openEscapePattern = regexp.MustCompile(`(?:%|\\[ux]?)[[:xdigit:]]{0,3}$`)
 	// originPattern matches the scheme and the host of a URL. The fileUrl of /submit has a host and no scheme.
 	originPattern = regexp.MustCompile(`^(?i:https?://(?:[\w.:%~-]+@)?)?(?:[\pL\d][\pL\w.-]*|\[[\w:.%]+\])(?::\d+)?/`)
 )
@@ -113,12 +115,37 @@ func parseRowID(line string) (fileid.ID, error) {
 // findIDs returns everything in text that is spelled like a file id.
 func findIDs(text string) iter.Seq[fileid.ID] {
 	return func(yield func(fileid.ID) bool) {
-		for _, match := range idPattern.FindAllStringSubmatch(text, -1) {
-			if id, err := fileid.ParseAny(match[1] + "," + match[2]); err == nil && !yield(id) {
+		for rest := text; ; {
+			match := idPattern.FindStringSubmatchIndex(rest)
+			if match == nil {
 				return
+			}
+			key := rest[match[4]:match[5]]
+			for _, volume := range listVolumeSpellings(rest[:match[2]], rest[match[2]:match[3]]) {
+				if id, err := fileid.ParseAny(volume + "," + key); err == nil && !yield(id) {
+					return
+				}
+			}
+			// After a port or another number, a long volume id is spelled like a key.
+			if _, err := strconv.ParseUint(key, 10, 32); err == nil {
+				rest = rest[match[4]:]
+			} else {
+				rest = rest[match[1]:]
 			}
 		}
 	}
+}
+
+// listVolumeSpellings returns digits. If prefix ends inside an escape such as %22, it adds each suffix that can be a volume id.
+func listVolumeSpellings(prefix, digits string) []string {
+	const maxEscapeLength, maxVolumeLength = 6, 10
+	spellings := []string{digits}
+	if openEscapePattern.MatchString(prefix[max(len(prefix)-maxEscapeLength, 0):]) {
+		for start := max(len(digits)-maxVolumeLength, 1); start < len(digits); start++ {
+			spellings = append(spellings, digits[start:])
+		}
+	}
+	return spellings
 }
 
 // parsePathColumn returns the second column of a line. Only after a tab can it have the escapes of put.

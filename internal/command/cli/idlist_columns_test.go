@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 )
 
 func TestBackslashInACSVPathIsNoEscape(t *testing.T) {
@@ -58,4 +60,15 @@ func FuzzPathRoundTrip(f *testing.F) {
 			require.Equal(t, expected, path)
 		}
 	})
+}
+
+func TestIDOfALaterColumnIsFoundAfterDigits(t *testing.T) {
+	_, key, _ := strings.Cut(firstID, ",")
+	for _, volume := range []string{"7", "100000000"} {
+		expected, err := fileid.ParseAny(volume + "," + key)
+		require.NoError(t, err)
+		for _, prefix := range []string{"host:9380/", "12,", "%22", "%2522", "%C2%A0", `\u0022`, `\x22`, `\042`} {
+			require.Contains(t, slices.Collect(findIDs(firstID+"\t"+prefix+volume+","+key)), expected, prefix)
+		}
+	}
 }
