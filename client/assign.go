@@ -63,7 +63,8 @@ func (c *Client) AssignWithOptions(ctx context.Context, options AssignOptions) (
 		return Assignment{}, exportError("assign", err)
 	}
 	var assignment Assignment
-	err = c.retry(ctx, callAssign, func() (err error) {
+	scope := callScope{kind: callAssign, dependency: dependency{name: c.class.getName(), rack: options.Rack}}
+	err = c.retry(ctx, scope, func() (err error) {
 		if options.Count > 1 || options.Rack != "" {
 			assignment, err = c.assignSeparately(ctx, uint8(max(options.Count, 1)), options.Rack)
 		} else {

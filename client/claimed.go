@@ -139,5 +139,8 @@ func (s *claimedIDs) shouldPrefetch(body *source) bool { return body.isHedgeable
 
 func (s *claimedIDs) discardVolume(volume uint32) { s.prefetcher.discardVolume(volume) }
 
+// getDependencyName is no name of a collection, because these uploads also need the owner.
+func (s *claimedIDs) getDependencyName() string { return "claimed " + s.client.getDependencyName() }
+
 // abandon does nothing, because Upload releases the ids.
 func (s *claimedIDs) abandon(fileid.ID, string, *source) {}

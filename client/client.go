@@ -128,6 +128,7 @@ type core struct {
 	locator   locator
 	abandoned abandonedSet
 	outages   *outageGuard // nil without ServeRemoteCallers.
+	breakers  [callKindCount]breaker
 
 	// assignChannels is per client, because a channel must not cross synctest bubbles.
 	assignChannels sync.Pool
@@ -141,6 +142,9 @@ type core struct {
 
 	putHedger, getHedger, removeHedger   rpc.Hedger
 	putLimiter, photoLimiter, getLimiter limiter
+	// These limit the attempts whose dependency is failing, which would otherwise take every slot of the others.
+	failingGetLimiter, failingPutLimiter limiter
+	failingPutWindow                     sendWindow
 
 	// ctx ends at Close, and bounds the work that no caller owns.
 	ctx    context.Context
@@ -178,6 +182,8 @@ func New(config Config) (*Client, error) {
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.putWindow.hasFixedTimeout, c.photoWindow.hasFixedTimeout = hasQueueTimeout, hasQueueTimeout
 	c.putWindow.link, c.photoWindow.link = c.pool.GetLink(), c.pool.GetLink()
+	c.failingPutWindow.hasFixedTimeout, c.failingPutWindow.link = hasQueueTimeout, c.pool.GetLink()
+	c.failingGetLimiter.periodStart, c.failingPutLimiter.periodStart = time.Now(), time.Now() // They start at minConcurrency.
 	c.abandoned.closing = make(chan struct{})
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay

@@ -24,6 +24,14 @@ type assignClass struct {
 	isTTLExact bool
 }
 
+// getName returns a key that differs for classes with different volumes.
+func (c assignClass) getName() string {
+	if c.ttl == 0 {
+		return c.collection
+	}
+	return c.collection + "/" + c.ttl.String()
+}
+
 // assigner is shared by the views of one assignClass.
 type assigner struct {
 	assigns    assignQueues

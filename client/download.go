@@ -115,8 +115,9 @@ func (c *Client) getInline(stream *rangeReader, routingID fileid.ID) (*File, err
 		Id: c.encodeID(stream.id), ReadToken: c.readToken, IsScan: c.isScan, Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
-	err := c.callReplicas(stream.ctx, callRead, routingID, func(replicas []*rpc.Client) error {
-		return c.runLimited(stream.ctx, &c.getLimiter, c.config.QueueTimeout, func() (err error) {
+	scope := newFileScope(callRead, stream.id)
+	err := c.transferToReplicas(stream.ctx, scope, routingID, &sendHistory{}, func(replicas []*rpc.Client) error {
+		return c.limitRead(stream.ctx, scope, func() (err error) {
 			ctx, stop := c.watchLocations(stream.ctx, stream.id.Volume, replicas)
 			defer stop()
 			response, err = protocol.Get.CallHedged(ctx, &c.getHedger, replicas, request)
@@ -145,6 +146,23 @@ func (c *Client) getInline(stream *rangeReader, routingID fileid.ID) (*File, err
 		})
 	}
 	return file, err
+}
+
+// limitRead gives the reads of failing files and volumes a limit of their own. They hold a slot until their timeout.
+func (c *Client) limitRead(ctx context.Context, scope callScope, attempt func() error) error {
+	reads, timeout := &c.breakers[callRead], c.config.QueueTimeout
+	if reads.isDependencyFailing(scope) {
+		return c.runLimited(ctx, &c.failingGetLimiter, timeout, attempt)
+	}
+	return c.requeueWhileCongested(timeout, func() error {
+		return c.getLimiter.runUntilStalled(ctx, timeout, attempt, func() bool {
+			if c.pool.GetLink().IsCongested() {
+				return false
+			}
+			reads.recordStall(scope)
+			return true
+		})
+	})
 }
 
 // Stat describes a saved file.

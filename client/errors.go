@@ -122,27 +122,37 @@ const (
 
 // RetryCall is for the packages of this module. It retries attempt as the client retries its own calls.
 func (c *Client) RetryCall(ctx context.Context, attempt func() error) error {
-	return c.retry(ctx, callToken, attempt)
+	return c.RetryNamedCall(ctx, "", attempt)
+}
+
+// RetryNamedCall is for the packages of this module. It is RetryCall, with a circuit breaker for each dependencyName.
+func (c *Client) RetryNamedCall(ctx context.Context, dependencyName string, attempt func() error) error {
+	return c.retry(ctx, callScope{kind: callToken, dependency: dependency{name: dependencyName}}, attempt)
 }
 
 // retry calls attempt, with jittered exponential backoff, until its error is not
 // transient or the retry timeout has passed since its first failure.
-func (c *Client) retry(ctx context.Context, kind callKind, attempt func() error) error {
-	return c.retryTransfer(ctx, callScope{kind: kind}, &sendHistory{}, isTransient, attempt)
+func (c *Client) retry(ctx context.Context, scope callScope, attempt func() error) error {
+	return c.retryTransfer(ctx, scope, &sendHistory{}, isTransient, attempt)
 }
 
 // retryTransfer is retry for an attempt that records its transfers in sends.
 func (c *Client) retryTransfer(ctx context.Context, scope callScope, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
-	circuit := c.outages.getBreaker(scope.kind)
-	return circuit.run(scope.volume, func() error { return c.repeatAttempt(ctx, circuit, sends, isRetryable, attempt) })
+	call, err := c.startCall(scope)
+	if err != nil {
+		return err
+	}
+	err = c.repeatAttempt(ctx, &call, sends, isRetryable, attempt)
+	call.finish(err)
+	return err
 }
 
-func (c *Client) repeatAttempt(ctx context.Context, circuit *breaker, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
+func (c *Client) repeatAttempt(ctx context.Context, call *guardedCall, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
 	var deadline time.Time
-	congestedFailureCount, startTime := 0, time.Now()
+	congestedFailureCount := 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
-		if circuit.recordAttempt(err); err == nil || !isRetryable(err) {
+		if call.recordAttempt(err); err == nil || !isRetryable(err) {
 			return err
 		}
 		isDueToLink := congestedFailureCount < maxCongestedFailureCount && c.pool.GetLink().IsCongested()
@@ -161,7 +171,7 @@ func (c *Client) repeatAttempt(ctx context.Context, circuit *breaker, sends *sen
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):
 			backoff.End()
-			if c.outages.isAbandoned(ctx, startTime) {
+			if call.shouldEndRetries(ctx) {
 				return err
 			}
 		case <-ctx.Done():

@@ -26,6 +26,8 @@ const (
 	// targetLatency is where an overload settles. A lower one throttles a cluster that
 	// is only catching up after a fault (journal/overload.md).
 	targetLatency = timeouts.Promised / 2
+	// A call that lasts stallDelay while the mean success takes under maxUnloadedLatency waits for a failure, not in a queue.
+	stallDelay, maxUnloadedLatency = 400 * time.Millisecond, 100 * time.Millisecond
 )
 
 // errOverloaded is the cause of a call that was not sent.
@@ -73,6 +75,11 @@ type waiter struct {
 
 // run calls attempt once the limit allows, unless it could then not finish before ctx ends.
 func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	return l.runUntilStalled(ctx, timeout, attempt, nil)
+}
+
+// runUntilStalled is run, except that a stalled attempt stops counting if reportStall, unless nil, returns true.
+func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, attempt func() error, reportStall func() bool) error {
 	defer l.callerCount.Add(-1)
 	if l.callerCount.Add(1) > maxCallerCount {
 		return errRefused
@@ -83,14 +90,27 @@ func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func()
 		}
 		return errRefused
 	}
-	startTime := time.Now()
+	startTime, isReleased := time.Now(), false
+	if reportStall != nil {
+		defer time.AfterFunc(stallDelay, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			if !isReleased && l.meanLatency < maxUnloadedLatency && reportStall() {
+				isReleased = true
+				l.release()
+			}
+		}).Stop()
+	}
 	err := attempt()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil || errors.Is(err, context.DeadlineExceeded) {
 		l.observe(startTime, err == nil)
 	}
-	l.release()
+	if !isReleased {
+		isReleased = true
+		l.release()
+	}
 	return err
 }
 

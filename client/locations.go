@@ -37,17 +37,19 @@ func (c *Client) Lookup(ctx context.Context, id string) ([]Location, error) {
 	if err != nil {
 		return nil, exportError("lookup", err)
 	}
-	return c.findLocations(ctx, id, &protocol.LookupRequest{Volume: parsed.Volume, FileId: id})
+	return c.findLocations(ctx, id, parsed.Key(), &protocol.LookupRequest{Volume: parsed.Volume, FileId: id})
 }
 
 // LookupVolume returns the replicas of a volume, or ErrNotFound. It is linearizable.
 func (c *Client) LookupVolume(ctx context.Context, volume uint32) ([]Location, error) {
-	return c.findLocations(ctx, "volume", &protocol.LookupRequest{Volume: volume})
+	return c.findLocations(ctx, "volume", 0, &protocol.LookupRequest{Volume: volume})
 }
 
-func (c *Client) findLocations(ctx context.Context, subject string, request *protocol.LookupRequest) ([]Location, error) {
+func (c *Client) findLocations(ctx context.Context, subject string, key uint32, request *protocol.LookupRequest) ([]Location, error) {
 	var response *protocol.LookupResponse
-	err := c.retry(ctx, callLookup, func() (err error) {
+	// All lookups need the same nodes, but one can fail for its file alone.
+	scope := callScope{kind: callLookup, fileKey: request.Volume<<16 ^ key}
+	err := c.retry(ctx, scope, func() (err error) {
 		response, err = c.lookUp(ctx, request)
 		return err
 	})
@@ -193,17 +195,17 @@ func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*
 
 // callReplicas retries attempt with the replicas of a file, and looks them up again after each failure.
 func (c *Client) callReplicas(ctx context.Context, kind callKind, id fileid.ID, attempt func([]*rpc.Client) error) error {
-	return c.transferToReplicas(ctx, kind, id, &sendHistory{}, attempt)
+	return c.transferToReplicas(ctx, newFileScope(kind, id), id, &sendHistory{}, attempt)
 }
 
-// transferToReplicas is callReplicas for an attempt that records its transfers in sends.
-func (c *Client) transferToReplicas(ctx context.Context, kind callKind, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
-	return c.retryTransfer(ctx, callScope{kind, id.Volume}, sends, isTransient, func() error {
+// transferToReplicas is callReplicas for an attempt that records its transfers in sends. The key of id selects the first replica.
+func (c *Client) transferToReplicas(ctx context.Context, scope callScope, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
+	return c.retryTransfer(ctx, scope, sends, isTransient, func() error {
 		entry := c.locations.getEntry(id.Volume)
 		repeated := entry.repeated
 		if repeated == nil || entry.isSuspect() {
 			locate := c.locateForRead
-			if kind == callUpload || kind == callDelete { // These need the metadata nodes anyway.
+			if scope.kind == callUpload || scope.kind == callDelete { // These need the metadata nodes anyway.
 				locate = c.lookUpReplicas
 			}
 			var err error

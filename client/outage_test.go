@@ -40,7 +40,7 @@ func (l outageLoad) run(t *testing.T) []outageCall {
 		var runningCount atomic.Int32
 		startTime := time.Now()
 		for index := range calls {
-			call, scope := &calls[index], callScope{kind: callRead, volume: 1}
+			call, scope := &calls[index], callScope{kind: callRead, dependency: dependency{volume: 1}}
 			if call.isHealthy = l.healthyVolumePeriod > 0 && index%l.healthyVolumePeriod == 0; call.isHealthy {
 				scope.volume = 2
 			}

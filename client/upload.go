@@ -47,7 +47,11 @@ type idSource interface {
 	// discardVolume drops the prefetched ids of a volume that has failed an upload.
 	discardVolume(volume uint32)
 	abandon(id fileid.ID, token string, body *source)
+	// getDependencyName selects the circuit breaker.
+	getDependencyName() string
 }
+
+func (c *Client) getDependencyName() string { return c.class.getName() }
 
 func (c *Client) shouldPrefetch(body *source) bool { return body.isInline() }
 
@@ -114,7 +118,8 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 		}
 		return err
 	}
-	err = c.retryTransfer(ctx, callScope{kind: body.getCallKind()}, &body.sends, isRetryable, attempt)
+	scope := callScope{kind: body.getCallKind(), dependency: dependency{name: ids.getDependencyName()}}
+	err = c.retryTransfer(ctx, scope, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
 		ids.abandon(current.id, current.getAbandonToken(), body)
 	}
@@ -129,7 +134,7 @@ func (s *source) getCallKind() callKind {
 	if s.isHedgeable() {
 		return callUpload
 	}
-	return callUnguarded
+	return callStream
 }
 
 // limitUpload exempts streamed content, whose latency depends on its size and its source.
@@ -141,6 +146,24 @@ func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() e
 	if body.isInline() {
 		window, countLimiter, timeout = &c.putWindow, &c.putLimiter, c.config.QueueTimeout
 	}
+	return c.runWindowed(ctx, window, countLimiter, timeout, body, attempt)
+}
+
+// limitPut is limitUpload, with limits of their own for the volumes that are failing. A congested link needs the one window.
+func (c *Client) limitPut(ctx context.Context, scope callScope, body *source, attempt func() error) error {
+	if !body.isHedgeable() || !c.breakers[scope.kind].isDependencyFailing(scope) || c.pool.GetLink().IsCongested() {
+		return c.limitUpload(ctx, body, attempt)
+	}
+	timeout := c.config.RetryTimeout
+	if body.isInline() {
+		timeout = c.config.QueueTimeout
+	}
+	return c.runWindowed(ctx, &c.failingPutWindow, &c.failingPutLimiter, timeout, body, attempt)
+}
+
+func (c *Client) runWindowed(
+	ctx context.Context, window *sendWindow, countLimiter *limiter, timeout time.Duration, body *source, attempt func() error,
+) error {
 	if body.size <= maxUnwindowedSize {
 		return c.runLimited(ctx, countLimiter, timeout, attempt)
 	}
@@ -191,8 +214,9 @@ func (c *Client) PutWithRenewal(
 	defer body.close()
 	var info FileInfo
 	mayBeStored := false
-	err = c.transferToReplicas(ctx, body.getCallKind(), id, &body.sends, func(replicas []*rpc.Client) error {
-		err := c.limitUpload(ctx, body, func() (err error) {
+	scope := newFileScope(body.getCallKind(), id)
+	err = c.transferToReplicas(ctx, scope, id, &body.sends, func(replicas []*rpc.Client) error {
+		err := c.limitPut(ctx, scope, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})

@@ -35,7 +35,7 @@ const (
 type authorizer struct {
 	metadata *rpc.Group
 	// retry repeats a call as the client repeats its own.
-	retry func(context.Context, func() error) error
+	retry func(ctx context.Context, dependencyName string, attempt func() error) error
 	// isSecured is false for a cluster without credentials, which permits everything.
 	isSecured  bool
 	lendsToken bool
@@ -60,7 +60,7 @@ type verification struct {
 
 func newAuthorizer(config Config, store *client.Client) *authorizer {
 	a := &authorizer{
-		metadata: store.MetadataNodes(), retry: store.RetryCall,
+		metadata: store.MetadataNodes(), retry: store.RetryNamedCall,
 		isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verified: map[verification]verifiedCaller{},
 	}
 	_, a.port, _ = net.SplitHostPort(config.Address) // The gateway listens on it.
@@ -136,7 +136,13 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) (rpc.Cal
 	if async.ComputeMaxAge(cached.startTime, now) < cached.lifetime {
 		return cached.Caller, nil
 	}
-	response, err := callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope), EnforcesCollections: true})
+	request := &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope), EnforcesCollections: true}
+	var response *protocol.VerifyTokenResponse
+	// Only some tokens need a majority, so each has its own circuit breaker.
+	err := a.retry(ctx, key.token, func() (err error) {
+		response, err = protocol.VerifyToken.CallAny(ctx, a.metadata, request)
+		return err
+	})
 	if err != nil {
 		return rpc.Caller{}, err
 	}
@@ -154,7 +160,7 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) (rpc.Cal
 func callMetadata[Request, Response any](
 	ctx context.Context, a *authorizer, procedure rpc.Procedure[Request, Response], request *Request,
 ) (response *Response, err error) {
-	err = a.retry(ctx, func() (err error) {
+	err = a.retry(ctx, procedure.GetName(), func() (err error) {
 		response, err = procedure.CallAny(ctx, a.metadata, request)
 		return err
 	})

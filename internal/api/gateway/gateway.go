@@ -91,7 +91,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
 		deleteLimiter: environment.Admission.NewGatewayDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
+	store.WatchMemory(s.readBuffers, s.uploader.buffers)
 	s.index = indexclient.Connect(store.MetadataNodes())
+	s.index.WatchMemory(s.readBuffers, s.uploader.buffers)
 	if s.tus, err = s.newTusHandler(environment); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

@@ -66,12 +66,13 @@ func (s *Server) OpenFile(r *http.Request, id fileid.ID, expected blobapi.Range)
 // reserveSourceMemory counts what the client holds: a short range, or the buffers of a connection.
 func (f *remoteFile) reserveSourceMemory() error {
 	byteCount := f.sourceEnd - f.sourceStart
+	share := bufferpool.GetDownloadShare(byteCount)
 	if byteCount <= requestMemory {
 		return nil
 	} else if byteCount > protocol.MaxInlineSize {
 		byteCount = smallBufferSize
 	}
-	err := f.server.readBuffers.Reserve(int(byteCount), bufferpool.ShareStream)
+	err := f.server.readBuffers.Reserve(int(byteCount), share)
 	if err == nil {
 		f.reservedBytes += int(byteCount)
 	}

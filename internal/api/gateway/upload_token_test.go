@@ -17,7 +17,7 @@ func TestRemoteTokenIsVerifiedBeforeABodyThatCanExpand(t *testing.T) {
 	pool := rpc.NewPool(rpc.Dialer{})
 	pool.Close() // Every verification fails.
 	a := &authorizer{isSecured: true, metadata: rpc.NewGroup(pool, []string{"127.0.0.1:0"})}
-	a.retry = func(_ context.Context, attempt func() error) error { return attempt() }
+	a.retry = func(_ context.Context, _ string, attempt func() error) error { return attempt() }
 	getToken := func(header, value string) error {
 		request := httptest.NewRequest(http.MethodPut, "/", strings.NewReader("short"))
 		request.Header.Set(header, value)

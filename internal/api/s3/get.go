@@ -160,7 +160,7 @@ func (r *request) sendContent(body io.Reader, writeHeaders func()) error {
 	if r.contentSize > protocol.MaxInlineSize {
 		sourceSize = smallBufferSize
 	}
-	if err := budget.Reserve(sourceSize, bufferpool.ShareStream); err != nil {
+	if err := budget.Reserve(sourceSize, bufferpool.GetDownloadShare(r.contentSize)); err != nil {
 		return err
 	}
 	defer budget.Unreserve(sourceSize)

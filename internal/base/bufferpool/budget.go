@@ -23,11 +23,24 @@ type Share int64
 const (
 	// ShareOptional is for buffering that only makes a transfer faster.
 	ShareOptional Share = 60
+	// ShareFailing is for requests that wait for a dependency which has stopped answering.
+	ShareFailing Share = 70
 	// ShareStream is for transfers that a slow client can prolong.
 	ShareStream Share = 85
 	// ShareRequest is for requests that end within a few round trips.
 	ShareRequest Share = 100
 )
+
+// maxShortDownloadSize is the content that a socket takes almost at once, however slow its client is.
+const maxShortDownloadSize = 256 << 10
+
+// GetDownloadShare returns the share of a download of size bytes.
+func GetDownloadShare(size int64) Share {
+	if size <= maxShortDownloadSize {
+		return ShareRequest
+	}
+	return ShareStream
+}
 
 // Unlimited is a limit that no process reaches.
 const Unlimited = 1 << 50

@@ -74,6 +74,8 @@ type Client struct {
 	transport Transport
 	hasWork   async.Signal
 	lookups   async.Coalescer[[]*lookup]
+	// Queries can work while operations do not.
+	queryGuard, operationGuard stallGuard
 
 	mutex     sync.Mutex
 	queue     []*request
@@ -123,7 +125,15 @@ func New(transport Transport) *Client {
 }
 
 // RunQuery performs a linearizable read. The caller must not modify the bucket of the result.
-func (c *Client) RunQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
+func (c *Client) RunQuery(ctx context.Context, query *schema.Query) (result *schema.QueryResult, err error) {
+	err = c.queryGuard.runCall(ctx, func(ctx context.Context) error {
+		result, err = c.repeatQuery(ctx, query)
+		return err
+	})
+	return result, err
+}
+
+func (c *Client) repeatQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
 	runAttempt := c.transport.RunQuery
 	if query.GetGetObject() != nil && query.Check() == nil { // An invalid name must not fail other lookups.
 		runAttempt = c.lookUpObject
@@ -146,7 +156,15 @@ func (c *Client) ApplyOperation(ctx context.Context, operation *schema.Operation
 }
 
 // ApplyOperations is ApplyOperation for several operations, which take effect independently and in any order.
-func (c *Client) ApplyOperations(ctx context.Context, operations ...*schema.Operation) ([]Result, error) {
+func (c *Client) ApplyOperations(ctx context.Context, operations ...*schema.Operation) (results []Result, err error) {
+	err = c.operationGuard.runCall(ctx, func(ctx context.Context) error {
+		results, err = c.submitOperations(ctx, operations)
+		return err
+	})
+	return results, err
+}
+
+func (c *Client) submitOperations(ctx context.Context, operations []*schema.Operation) ([]Result, error) {
 	requests := make([]*request, len(operations))
 	for index, operation := range operations {
 		requests[index] = newRequest(ctx, operation)

@@ -77,6 +77,9 @@ func Declare[Request, Response any, _ messagePointer[Request], _ messagePointer[
 	return Procedure[Request, Response]{number: number, name: name, role: role}
 }
 
+// GetName returns the name that was given to Declare.
+func (p Procedure[Request, Response]) GetName() string { return p.name }
+
 // Ping is answered by every server, from the connection's read goroutine.
 var Ping = Declare[Bytes, Bytes](pingProcedure, "Ping", RoleAnonymous)
 
