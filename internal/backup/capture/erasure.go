@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -121,6 +122,15 @@ func isErasureSuspended(manifest *repository.Manifest) bool {
 // erasesFiles reports whether run may erase a file of the previous manifest.
 func (b *backup) erasesFiles(run *repository.Run) bool {
 	return slices.ContainsFunc(b.previous.GetVolumes(), func(summary *repository.VolumeSummary) bool { return hasErasableFiles(summary, run) })
+}
+
+// getTimeLimitMs returns a time after every delete that an earlier backup has found. A stored time above it comes from
+// a fast clock, and is lowered. There is no limit while the clocks are behind a time that has passed before.
+func (b *backup) getTimeLimitMs() int64 {
+	if b.start.GetLatestTimeMs() < max(1, b.previous.GetStartTimeMs(), b.previous.GetFullCleanupTimeMs()) {
+		return math.MaxInt64
+	}
+	return b.start.LatestTimeMs
 }
 
 // hasErasableFiles accepts a nil summary.

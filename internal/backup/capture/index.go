@@ -76,7 +76,7 @@ func (c *indexCopy) save(ctx context.Context, progress *progressLog) (err error)
 
 // addToManifest sets manifest.Index, with every earlier point that is intact. It adds to causes if the index has diverged.
 func (c *indexCopy) addToManifest(ctx context.Context, manifest *repository.Manifest, causes *refusal) error {
-	previous := c.previous.GetIndex()
+	previous := indexcopy.LimitTimes(c.previous.GetIndex(), c.getTimeLimitMs())
 	isEmptied := indexcopy.GetCurrentPoint(previous) != nil && indexcopy.GetCurrentPoint(c.saved) == nil
 	if isEmptied && !c.confirmed.hasCause(repository.RefusalCause_EMPTY_INDEX, "") {
 		// Nobody has deleted the objects, so they stay live, like missing files.

@@ -92,7 +92,9 @@ func (c *rangeCopy) copyChangedVolumes(ctx context.Context) error {
 		return err
 	}
 	maps.DeleteFunc(needsWork, func(id uint32, isChanged bool) bool {
-		return !isChanged && !hasErasableFiles(c.progress.volumes[id], c.run) && !slices.Contains(c.RepairedVolumes, id)
+		summary := c.progress.volumes[id]
+		isDue := hasErasableFiles(summary, c.run) || summary.GetOldestDeletionMs() > c.getTimeLimitMs()
+		return !isChanged && !isDue && !slices.Contains(c.RepairedVolumes, id)
 	})
 	return c.copyVolumes(ctx, slices.Sorted(maps.Keys(needsWork)))
 }

@@ -44,6 +44,11 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 	if err := v.loadRecord(ctx); err != nil || v.record.Description == nil {
 		return err
 	}
+	for _, deletion := range v.record.Deletions {
+		if deletion.Generation < v.generation {
+			deletion.TimeMs = min(deletion.TimeMs, v.getTimeLimitMs())
+		}
+	}
 	live := bitmap.Bitmap(v.export.Committed).Subtract(v.export.Deleted)
 	// After a waiver or a rollback, such a key may have other content.
 	removed := v.record.Tombstones.Intersect(live)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -77,6 +78,32 @@ func Merge(previous, saved *repository.IndexBackup, savedTimeMs, garbageWatermar
 	}
 	merged.Points = append(merged.Points, saved.GetPoints()...)
 	return merged
+}
+
+// LimitTimes returns a copy of saved, which may be nil, whose times above limitMs are lowered to the milliseconds
+// that follow it. Their order stays, since needsFile relies on it.
+func LimitTimes(saved *repository.IndexBackup, limitMs int64) *repository.IndexBackup {
+	saved = proto.CloneOf(saved)
+	fieldsByTime := map[int64][]*int64{}
+	addFields := func(fields ...*int64) {
+		for _, field := range fields {
+			if *field > limitMs {
+				fieldsByTime[*field] = append(fieldsByTime[*field], field)
+			}
+		}
+	}
+	for _, file := range saved.GetFiles() {
+		addFields(&file.AddedTimeMs, &file.SupersededTimeMs)
+	}
+	for _, point := range saved.GetPoints() {
+		addFields(&point.SupersededTimeMs, &point.CollectedTimeMs)
+	}
+	for rank, timeMs := range slices.Sorted(maps.Keys(fieldsByTime)) {
+		for _, field := range fieldsByTime[timeMs] {
+			*field = limitMs + 1 + int64(rank)
+		}
+	}
+	return saved
 }
 
 // ErasePoints removes the points whose retention has started up to erasureTimeMs. It starts when a backup has counted the
