@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // clockSimulation has five nodes with adjustable wall clocks.
@@ -124,5 +125,19 @@ func TestWriteTimesAdvanceAfterABackwardCorrection(t *testing.T) {
 		}
 		time.Sleep(200 * time.Second)
 		s.requireRightWriteTimes()
+	})
+}
+
+func TestWriteTimesAdvanceAfterALargeBackwardCorrection(t *testing.T) {
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		s.setOffsets(time.Hour, 0, 1, 2, 3, 4)
+		time.Sleep(time.Second)
+		previous := s.measureWriteTime()
+		s.setOffsets(0, 0, 1, 2, 3, 4)
+		time.Sleep(10 * time.Second)
+		elapsed := s.measureWriteTime().Sub(previous)
+		knownbug.ExpectFailure(t, "Modification times stand still after a large correction of the clocks", `is not greater than`, func(t require.TestingT) {
+			require.Greater(t, elapsed, 5*time.Second)
+		})
 	})
 }
