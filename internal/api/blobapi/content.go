@@ -22,8 +22,8 @@ import (
 type Content struct {
 	// Attributes are normalized.
 	Attributes Attributes
-	// HasTimestamp means that the request states Attributes.ModifiedAt.
-	HasTimestamp bool
+	// StatedTime is the time in the request, in Unix seconds. It may be in the future, and is not positive if there is no valid one.
+	StatedTime int64
 	// Size is the size of the content, or negative if that is known only at its end.
 	Size int64
 	// SizeHint is the size of the body, with any form framing and compression, or negative if it is unknown.
@@ -83,8 +83,8 @@ func (u *Upload) openBody(body io.Reader, isRawForm bool) (*Content, error) {
 	}
 	c.Attributes.Name = cmp.Or(c.Attributes.Name, u.pathName)
 	if text := u.query.Get("ts"); text != "" {
-		c.HasTimestamp = true
-		c.Attributes.ModifiedAt, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
+		c.StatedTime, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
+		c.Attributes.ModifiedAt = c.StatedTime
 	}
 	c.Attributes = c.Attributes.NormalizeUpload(u.Token)
 	return c, c.Attributes.EnforceType(limits)

@@ -31,8 +31,8 @@ func (s *Server) forwardRawForm(ctx context.Context, upload *blobapi.Upload, tok
 		return info, err
 	}
 	attributes := client.Attributes{Name: upload.ID.String()} // The client replaces it with the name in the reply.
-	if content.HasTimestamp {
-		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
+	if content.StatedTime > 0 {
+		attributes.Timestamp = time.Unix(content.StatedTime, 0)
 	}
 	form := rawForm{stream{content, content}, upload.Request.Header.Get("Content-Type"), upload.Request.Header.Get("Content-MD5")}
 	saved, err := s.client.Put(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, form, attributes)

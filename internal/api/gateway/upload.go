@@ -113,8 +113,8 @@ func (u uploader) forwardContent(buffering context.Context, upload *blobapi.Uplo
 	}
 	content.ReadsTrailerInSteps = true
 	attributes := client.Attributes{Name: content.Attributes.Name, ContentType: content.Attributes.ContentType}
-	if content.HasTimestamp {
-		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
+	if content.StatedTime > 0 {
+		attributes.Timestamp = time.Unix(content.StatedTime, 0)
 	}
 	saved, err := u.bufferOrStream(buffering, content, bufferingTime, func(source io.Reader) (client.FileInfo, error) { return save(source, attributes) })
 	if err != nil {

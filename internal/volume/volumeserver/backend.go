@@ -62,6 +62,9 @@ func (s *Server) SaveFile(ctx context.Context, request *blobapi.Upload) (info bl
 
 	request.MaxFileSize = s.getMaxFileSize(local)
 	content, err := request.OpenContent()
+	if err == nil {
+		err = keepStatedTime(ctx, &content.Attributes, content.StatedTime, s.session.ReadClock)
+	}
 	if err != nil {
 		return info, err
 	}

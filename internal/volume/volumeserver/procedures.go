@@ -58,7 +58,7 @@ func encodeInfo(info *storage.FileInfo) *protocol.FileInfo {
 	}
 }
 
-// handlePut starts the upload on the connection's goroutine, unless it must wait to learn of the volume.
+// handlePut starts the upload on the connection's goroutine, unless it must wait to learn of the volume or the time.
 func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder[protocol.FileInfo]) {
 	startTime := time.Now()
 	var separateID *protocol.FileID
@@ -93,7 +93,7 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 			}
 		})
 	}
-	if s.manager.Get(request.Id.GetVolume()) != nil {
+	if s.manager.Get(request.Id.GetVolume()) != nil && request.ModifiedAtUnix <= startTime.Unix() {
 		start()
 	} else {
 		s.tasks.Go(start)
@@ -116,9 +116,12 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	if err := blobapi.CheckSize(int64(len(request.Content)), blobapi.GetMaxSize(s.getMaxFileSize(local), limits)); err != nil {
 		return target, err
 	}
+	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.NormalizeUpload(request.Token)
+	if err := keepStatedTime(ctx, &attributes, request.ModifiedAtUnix, s.session.ReadClock); err != nil {
+		return target, err
+	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.NormalizeUpload(request.Token)
 	err = attributes.EnforceType(limits)
 	return makeTarget(local, id, attributes), err
 }
