@@ -157,7 +157,14 @@ func (m *Memory) OpenFile(name string, flags int) (File, error) {
 		case flags&os.O_TRUNC != 0:
 			m.changeContent(node, contentChange{kind: changeTruncate})
 		}
-		file = &memoryFile{memory: m, name: name, node: node, bootCount: m.bootCount}
+		// A shared lock is only tested, and not held.
+		if flags&(ExclusiveLock|SharedLock) != 0 && m.locks[filepath.Clean(name)] {
+			return ErrLocked
+		}
+		if flags&ExclusiveLock != 0 {
+			m.locks[filepath.Clean(name)] = true
+		}
+		file = &memoryFile{memory: m, name: name, node: node, bootCount: m.bootCount, holdsLock: flags&ExclusiveLock != 0}
 		return nil
 	})
 	return file, err
@@ -249,18 +256,7 @@ func (m *Memory) SyncDir(name string) error {
 
 // Lock implements FS.
 func (m *Memory) Lock(name string) (io.Closer, error) {
-	file, err := m.OpenFile(name, os.O_CREATE)
-	if err != nil {
-		return nil, err
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.locks[filepath.Clean(name)] {
-		return nil, &fs.PathError{Op: "lock", Path: name, Err: ErrLocked}
-	}
-	m.locks[filepath.Clean(name)] = true
-	file.(*memoryFile).holdsLock = true
-	return file, nil
+	return m.OpenFile(name, os.O_CREATE|ExclusiveLock)
 }
 
 // GetSpace implements FS.

@@ -23,6 +23,13 @@ const (
 	NoReadahead = 1 << 30
 )
 
+// Flags of OpenFile that lock the file until Close or exit. OpenFile fails with ErrLocked if another handle has a conflicting lock.
+const (
+	ExclusiveLock = 1 << 27
+	// SharedLock conflicts only with ExclusiveLock.
+	SharedLock = 1 << 28
+)
+
 // PageSize is the alignment that Direct requires.
 const PageSize = 4096
 
@@ -50,7 +57,34 @@ func (OS) OpenFile(name string, flags int) (File, error) {
 type opener func(name string, flags int, mode fs.FileMode) (*os.File, error)
 
 func openWithFlags(open opener, name string, flags int) (File, error) {
-	return openFile(open, name, flags&^(Direct|NoReadahead)|os.O_RDWR, flags&Direct != 0, flags&NoReadahead != 0)
+	const ownFlags = Direct | NoReadahead | ExclusiveLock | SharedLock
+	if flags&ExclusiveLock != 0 {
+		open = addLock(open, unix.LOCK_EX)
+	} else if flags&SharedLock != 0 {
+		open = addLock(open, unix.LOCK_SH)
+	}
+	return openFile(open, name, flags&^ownFlags|os.O_RDWR, flags&Direct != 0, flags&NoReadahead != 0)
+}
+
+// addLock returns an opener that also applies operation of flock(2), without waiting.
+func addLock(open opener, operation int) opener {
+	return func(name string, flags int, mode fs.FileMode) (*os.File, error) {
+		file, err := open(name, flags, mode)
+		if err != nil {
+			return nil, err
+		}
+		err = osFile{file}.call("lock", func(descriptor int) error {
+			err := unix.Flock(descriptor, operation|unix.LOCK_NB)
+			if errors.Is(err, unix.EWOULDBLOCK) {
+				return ErrLocked
+			}
+			return err
+		})
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return file, nil
+	}
 }
 
 // Remove implements FS.
@@ -102,21 +136,7 @@ func syncDirectory(open opener, directory string) error {
 func (OS) Lock(name string) (io.Closer, error) { return lockFile(os.OpenFile, name) }
 
 func lockFile(open opener, name string) (io.Closer, error) {
-	file, err := open(name, os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	err = osFile{file}.call("lock", func(descriptor int) error {
-		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return ErrLocked
-		}
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return openWithFlags(open, name, os.O_CREATE|ExclusiveLock)
 }
 
 // GetSpace implements FS.

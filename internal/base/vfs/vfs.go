@@ -10,14 +10,14 @@ import (
 	"path/filepath"
 )
 
-// ErrLocked is returned by FS.Lock when another process holds the lock.
+// ErrLocked is returned by FS.Lock and FS.OpenFile when another process holds the lock.
 var ErrLocked = errors.New("locked by another process")
 
 // FS is a file system. Errors match fs.ErrNotExist, fs.ErrExist and
 // syscall.ENOSPC under errors.Is, as those of package os do.
 type FS interface {
 	// OpenFile opens a file for reading and writing. flags is zero or a
-	// combination of os.O_CREATE, os.O_EXCL, os.O_TRUNC, Direct and NoReadahead.
+	// combination of os.O_CREATE, os.O_EXCL, os.O_TRUNC, Direct, NoReadahead, and ExclusiveLock or SharedLock.
 	// A created file is durable only after SyncDir of its directory.
 	OpenFile(name string, flags int) (File, error)
 	// Remove unlinks a file or an empty directory. Open handles stay usable.

@@ -44,7 +44,15 @@ func (r *ReplicaStore) ListIncomingKeys() (keys []uint32) {
 }
 
 // ExpireJournal returns nil once no journal has content from before the call. A disk that stays busy opens a new one.
+// It covers the external journals that other disks have left in the same directory.
 func (d *Disk) ExpireJournal(ctx context.Context) error {
+	if err := d.expireCurrentJournal(ctx); err != nil {
+		return err
+	}
+	return d.runRingSearch(ctx, d.checkNoUnusedRings)
+}
+
+func (d *Disk) expireCurrentJournal(ctx context.Context) error {
 	j := &d.journal
 	j.mutex.Lock()
 	expired := j.ring

@@ -59,19 +59,46 @@ func TestTombstonesOfTheIndexDoNotHideADiscardedFile(t *testing.T) {
 
 	memory = crashClone(memory, vfs.KeepUnsynced)
 	r = openReplica(t, memory)
-	hasContent := func() bool {
-		names, err := memory.ReadDir(r.Disk().Directory())
-		require.NoError(t, err)
-		return slices.ContainsFunc(names, func(name string) bool {
-			content, _ := vfs.ReadFile(memory, filepath.Join(r.Disk().Directory(), name))
-			return bytes.Contains(content, discarded)
-		})
-	}
 	require.NoError(t, r.DiscardCopies([]uint32{2000}))
-	require.True(t, hasContent())
+	require.True(t, hasContent(t, memory, testDirectory, discarded))
 	require.Zero(t, r.GetStats().GarbageBytes, "the test needs garbage that the statistics hide")
 	require.True(t, r.MayHaveGarbage())
 	require.NoError(t, r.Compact(t.Context(), nil))
 	require.False(t, r.MayHaveGarbage())
-	require.False(t, hasContent())
+	require.False(t, hasContent(t, memory, testDirectory, discarded))
+}
+
+func TestHolesInALiveFileDoNotHideGarbage(t *testing.T) {
+	const zeroLength = 64 << 10
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	files := map[uint32][]byte{0: make([]byte, zeroLength)}
+	_, err := storeFile(r, Upload{Key: 0}, files[0])
+	require.NoError(t, err)
+	deleted := mustStore(t, r, 1, 1000)
+	require.NoError(t, r.Disk().Close())
+	// "cp --sparse=always" does this.
+	file, err := memory.OpenFile(filepath.Join(testDirectory, formatSegmentName(r.ID(), 1, segmentSuffix)), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.PunchHole(vfs.PageSize, zeroLength-vfs.PageSize))
+	require.NoError(t, file.Close())
+
+	r = openReplica(t, memory)
+	require.Zero(t, r.GetStats().GarbageBytes)
+	require.NoError(t, r.Delete([]uint32{1}))
+	require.True(t, hasContent(t, memory, testDirectory, deleted))
+	require.Positive(t, r.GetStats().GarbageBytes)
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.False(t, hasContent(t, memory, testDirectory, deleted))
+	require.Zero(t, r.GetStats().GarbageBytes)
+	requireFiles(t, r, files)
+}
+
+func hasContent(t *testing.T, system vfs.FS, directory string, expected []byte) bool {
+	names, err := system.ReadDir(directory)
+	require.NoError(t, err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		content, _ := vfs.ReadFile(system, filepath.Join(directory, name))
+		return bytes.Contains(content, expected)
+	})
 }

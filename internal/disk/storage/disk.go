@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
@@ -136,6 +137,7 @@ func OpenDisk(options Options) (*Disk, error) {
 		space:           spaceAccount{fs: options.FS, directory: options.Directory, capacityBytes: options.CapacityBytes},
 		checkpointSlots: make(chan struct{}, checkpointConcurrency),
 		replicas:        map[ReplicaID]*ReplicaStore{},
+		unusedRings:     unusedRings{slot: semaphore.NewWeighted(1)},
 	}
 	d.journal.disk = d
 	if err := d.load(); err != nil {
@@ -149,9 +151,6 @@ func OpenDisk(options Options) (*Disk, error) {
 	}
 	for _, replica := range d.replicas {
 		replica.retryCheckpoint()
-	}
-	if options.ExternalJournal != nil && len(d.retainedJournals) == 0 {
-		d.removeUnusedRings(d.listExternalRings()...)
 	}
 	for _, name := range d.retainedJournals {
 		d.salvageJournal(name, minSalvageDelay)
@@ -224,7 +223,7 @@ func (d *Disk) load() (err error) {
 	if isJournalNeeded.Load() {
 		err = d.retainJournal()
 	} else {
-		err = system.Remove(filepath.Join(directory, journalFileName))
+		err = d.releaseJournal(journalFileName)
 	}
 	if err != nil {
 		return err

@@ -179,15 +179,24 @@ func (r *ReplicaStore) preallocateExtent(start location) error {
 	})
 }
 
-// freeChunkPages punches a hole. If the file system cannot, the pages remain as garbage.
+// freeChunkPages punches a hole in pages that the caller has allocated. If the file system cannot, the pages remain as garbage.
 func (r *ReplicaStore) freeChunkPages(pages byteRange) error {
+	s, err := r.findSegment(pages.start)
+	if err != nil {
+		return err
+	}
 	return r.changeChunkFile(pages.start, func(chunks *segmentFile) error {
-		if chunks.use(func(file vfs.File) error { return file.PunchHole(pages.start.offset(), pages.length) }) == nil {
+		if chunks.punchHole(pages) == nil {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			chunks.usedBytes -= pages.length
+			s.freedChunkBytes += pages.length
 			r.disk.space.adjust(-pages.length)
 		}
 		return nil
 	})
+}
+
+func (f *segmentFile) punchHole(pages byteRange) error {
+	return f.use(func(file vfs.File) error { return file.PunchHole(pages.start.offset(), pages.length) })
 }

@@ -8,9 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +21,7 @@ import (
 //     disk without a link needs no other device, and a disk with one does not open without its ring.
 //   - A ring's name is never reused, so it has no frames from before a recovery truncated a log.
 //   - A copy of the disk has the same id and link. So rings that this process has not created stay until PermitRingRemoval.
+//   - A ring is locked while its disk uses it. See unusedrings.go for the others.
 //   - A fault or a stall of the other device fails no batch: that syncs its log instead.
 const (
 	externalRingSuffix = ".journal"
@@ -61,8 +59,12 @@ func (d *Disk) getExternalRingPrefix() string { return fmt.Sprintf("%016x-", d.I
 func createExternalRingFile(d *Disk) (ringFile, error) {
 	directory := d.options.ExternalJournal.Directory
 	f := &externalRingFile{disk: d, path: filepath.Join(directory, d.getExternalRingPrefix()+rand.Text()+externalRingSuffix)}
+	if !d.unusedRings.slot.TryAcquire(1) {
+		return nil, errRingSearchRunning
+	}
+	defer d.unusedRings.slot.Release(1)
 	var err error
-	if f.file, err = d.options.externalFS.OpenFile(f.path, os.O_CREATE|os.O_EXCL|vfs.Direct); err != nil {
+	if f.file, err = d.options.externalFS.OpenFile(f.path, os.O_CREATE|os.O_EXCL|vfs.Direct|vfs.ExclusiveLock); err != nil {
 		return nil, err
 	}
 	if err = errors.Join(f.file.Allocate(0, externalLayout.size), f.file.Sync(), d.options.externalFS.SyncDir(directory)); err == nil {
@@ -71,7 +73,7 @@ func createExternalRingFile(d *Disk) (ringFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.remove())
 	}
-	d.removeUnusedRings(slices.DeleteFunc(d.listExternalRings(), func(path string) bool { return path == f.path })...)
+	d.logRingRemoval(d.removeUnusedRings())
 	return f, nil
 }
 
@@ -118,14 +120,14 @@ func (f *externalRingFile) close() { closeFile(f.file) }
 func (f *externalRingFile) remove() error {
 	defer f.close()
 	d := f.disk
-	if err := d.newCachedFile(journalFileName).remove(); err != nil {
+	if err := d.releaseJournalLink(journalFileName, f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// The removal of the link must be durable first.
 	if err := d.syncDirectory(d.createdCount.Add(1)); err != nil {
 		return err
 	}
-	d.removeRingFiles(f.path)
+	d.logRingRemoval(d.removeRing(f.path))
 	return nil
 }
 
@@ -149,54 +151,4 @@ func (d *Disk) followJournalLink(path string, content []byte) ([]byte, error) {
 			"if it is lost, remove %s, after which repair fetches those uploads from other replicas", content, err.Error(), path)
 	}
 	return ring, nil
-}
-
-// listExternalRings returns the paths of the rings with the disk's id. A failure only keeps their space in use.
-func (d *Disk) listExternalRings() (paths []string) {
-	directory := d.options.ExternalJournal.Directory
-	names, err := d.options.externalFS.ReadDir(directory)
-	if err != nil {
-		d.options.Logger.Warn("cannot use the journal directory", "error", err)
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, d.getExternalRingPrefix()) && strings.HasSuffix(name, externalRingSuffix) {
-			paths = append(paths, filepath.Join(directory, name))
-		}
-	}
-	return paths
-}
-
-// unusedRings are those of earlier processes, to which this copy of the disk has no link.
-type unusedRings struct {
-	mutex              sync.Mutex
-	paths              []string
-	isRemovalPermitted bool
-}
-
-// PermitRingRemoval states that the cluster has accepted this copy of the disk, so that no other copy needs its external journals.
-func (d *Disk) PermitRingRemoval() {
-	d.unusedRings.mutex.Lock()
-	d.unusedRings.isRemovalPermitted = true
-	d.unusedRings.mutex.Unlock()
-	d.removeUnusedRings()
-}
-
-// removeUnusedRings removes paths now, or at PermitRingRemoval. The absence of their links must be durable.
-func (d *Disk) removeUnusedRings(paths ...string) {
-	unused := &d.unusedRings
-	unused.mutex.Lock()
-	unused.paths, paths = append(unused.paths, paths...), nil
-	if unused.isRemovalPermitted {
-		unused.paths, paths = nil, unused.paths
-	}
-	unused.mutex.Unlock()
-	d.removeRingFiles(paths...)
-}
-
-func (d *Disk) removeRingFiles(paths ...string) {
-	for _, path := range paths {
-		if err := d.options.externalFS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			d.options.Logger.Warn("cannot remove an external journal that is no longer needed", "error", err)
-		}
-	}
 }

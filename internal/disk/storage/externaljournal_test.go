@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"log/slog"
 	"strings"
 	"sync"
@@ -87,7 +88,7 @@ func TestExternalJournalKeepsFilesThroughACrashAtEverySync(t *testing.T) {
 			for key := range uint32(crash.fileCount) {
 				require.NoError(t, checkFile(recovered, key, files[key]))
 			}
-			recovered.Disk().PermitRingRemoval()
+			recovered.Disk().PermitRingRemoval(t.Context())
 			require.Empty(t, listExternalRings(crash.system))
 		}
 	})
@@ -152,7 +153,7 @@ func TestDiskStopsDependingOnAFailedExternalJournal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
 		r := openReplicaWith(t, makeExternalOptions(t, memory))
-		r.Disk().PermitRingRemoval()
+		r.Disk().PermitRingRemoval(t.Context())
 		storePhotos(t, r, files, 3)
 		memory.SetHook(func(_ vfs.Operation, name string) error {
 			return map[bool]error{true: syscall.EIO}[strings.HasPrefix(name, testFlashDirectory)]
@@ -216,4 +217,94 @@ func TestExternalJournalWaitsForItsPermission(t *testing.T) {
 		storePhotos(t, openReplicaWith(t, options), map[uint32][]byte{}, 4)
 		require.False(t, hasJournal(memory))
 	})
+}
+
+// storeJournaledFile opens a disk, and returns the content of a file that is whole in its external ring.
+func storeJournaledFile(t *testing.T, memory *vfs.Memory, files map[uint32][]byte) []byte {
+	r := openReplicaWith(t, makeExternalOptions(t, memory))
+	storePhotos(t, r, files, 2)
+	files[2] = mustStore(t, r, 2, 1000)
+	return files[2]
+}
+
+func TestExpiredJournalLeavesNoRingOfACrashedProcess(t *testing.T) {
+	for name, hasSetting := range map[string]bool{"with the setting": true, "without the setting": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+				journaled := storeJournaledFile(t, memory, files)
+				var disk *Disk
+				for range 2 { // The second process finds no link.
+					memory = crashClone(memory, vfs.DropUnsynced)
+					options := makeExternalOptions(t, memory)
+					if !hasSetting {
+						options.ExternalJournal = nil
+					}
+					disk = openReplicaWith(t, options).Disk()
+					require.True(t, hasContent(t, memory, testFlashDirectory, journaled))
+					require.ErrorContains(t, disk.ExpireJournal(t.Context()), listExternalRings(memory)[0])
+				}
+				memory.SetHook(func(operation vfs.Operation, name string) error {
+					return map[bool]error{true: syscall.EIO}[operation == vfs.OperationRemove && strings.HasPrefix(name, testFlashDirectory)]
+				})
+				disk.PermitRingRemoval(t.Context())
+				require.ErrorContains(t, disk.ExpireJournal(t.Context()), listExternalRings(memory)[0])
+				memory.SetHook(nil)
+				require.NoError(t, disk.ExpireJournal(t.Context()))
+				require.Empty(t, listExternalRings(crashClone(memory, vfs.DropUnsynced)))
+				requireFiles(t, disk.ListReplicas()[0], files)
+			})
+		})
+	}
+}
+
+func TestRingOfAnotherDiskFailsTheExpiryUnlessThatDiskIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		openOtherDisk := func() *Disk {
+			options := makeExternalOptions(t, memory)
+			options.Directory = "/other"
+			disk := openReplicaWith(t, options).Disk()
+			disk.PermitRingRemoval(t.Context())
+			return disk
+		}
+		journaled := storeJournaledFile(t, memory, files)
+		require.NoError(t, openOtherDisk().ExpireJournal(t.Context()))
+
+		memory = crashClone(memory, vfs.DropUnsynced)
+		other, ringPath := openOtherDisk(), testFlashDirectory+"/"+listExternalRings(memory)[0]
+		require.ErrorContains(t, other.ExpireJournal(t.Context()), ringPath)
+		require.True(t, hasContent(t, memory, testFlashDirectory, journaled), "its disk may return")
+		require.NoError(t, memory.Remove(ringPath))
+		require.NoError(t, other.ExpireJournal(t.Context()))
+	})
+}
+
+func TestHungJournalDirectoryFailsOnlyTheExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, files := vfs.NewMemory(1), map[uint32][]byte{}
+		options := makeExternalOptions(t, memory)
+		options.FS = hungDirectoryFS{memory, t.Context().Done()}
+		r := openReplicaWith(t, options)
+		r.Disk().PermitRingRemoval(t.Context())
+		storePhotos(t, r, files, 3)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorContains(t, r.Disk().ExpireJournal(ctx), "has not answered")
+		require.NoError(t, r.Disk().Close())
+		requireFiles(t, openReplica(t, memory), files)
+	})
+}
+
+// hungDirectoryFS blocks each listing of testFlashDirectory until done is closed.
+type hungDirectoryFS struct {
+	vfs.FS
+	done <-chan struct{}
+}
+
+func (f hungDirectoryFS) ReadDir(directory string) ([]string, error) {
+	if directory == testFlashDirectory {
+		<-f.done
+	}
+	return f.FS.ReadDir(directory)
 }

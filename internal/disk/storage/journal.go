@@ -102,6 +102,10 @@ func (j *journal) open() {
 	opened, err := createRing(j.disk, layout)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if errors.Is(err, errRingSearchRunning) { // The next period tries again.
+		j.isBusy = false
+		return
+	}
 	if err != nil && layout == externalLayout && !errors.Is(err, ErrNoSpace) {
 		j.disk.options.Logger.Warn("cannot open the external journal", "retry_delay", externalRetryDelay, "error", err)
 		j.disk.options.Metrics.journalFaults.Inc()

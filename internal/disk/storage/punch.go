@@ -65,7 +65,8 @@ func (r *ReplicaStore) punchChunksOf(deletedFiles []keyedEntry) error {
 			return err
 		}
 		for _, pages := range chunks {
-			_ = r.freeChunkPages(pages) // After an error, the pages remain as garbage.
+			// After an error, the pages remain as garbage.
+			_ = r.changeChunkFile(pages.start, func(chunks *segmentFile) error { return chunks.punchHole(pages) })
 		}
 	}
 	for _, s := range r.segments { // An earlier call may have freed the same pages.

@@ -36,6 +36,9 @@ type ReplicaStore struct {
 	// isWatermarkIncomplete is set from a checkpoint without a watermark until ListKeysAtRisk has read the headers. It requires filesMutex.
 	isWatermarkIncomplete bool
 
+	// committingWriterCount is the number of writers whose chunks may be in both totals and uploadingBytes.
+	committingWriterCount atomic.Int32
+
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
@@ -114,7 +117,7 @@ func (r *ReplicaStore) Disk() *Disk { return r.disk }
 type Stats struct {
 	// SizeBytes is the space that its files take.
 	SizeBytes int64
-	// GarbageBytes is the part of SizeBytes that Compact would free.
+	// GarbageBytes is the part of SizeBytes that Compact would free. It is at least 1 if the log may have content outside its live files.
 	GarbageBytes int64
 	FileCount    int
 }
@@ -128,11 +131,25 @@ func (r *ReplicaStore) GetStats() Stats {
 		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
 	neededBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.countKeptTombstonesLocked())
+	garbageBytes := max(logBytes-neededBytes, 0)
+	if r.mayHaveUnneededContentLocked(neededBytes) {
+		garbageBytes = max(garbageBytes, 1)
+	}
 	return Stats{
 		SizeBytes:    logBytes + r.index.getSize(),
-		GarbageBytes: max(logBytes-neededBytes, 0),
+		GarbageBytes: garbageBytes,
 		FileCount:    r.totals.fileCount - r.deferred.files.fileCount,
 	}
+}
+
+// mayHaveUnneededContentLocked compares lengths. The allocated size proves nothing: in a sparse copy,
+// or on a file system that compresses, the live files take less space than their length.
+func (r *ReplicaStore) mayHaveUnneededContentLocked(neededBytes int64) bool {
+	if len(r.segments) != 1 {
+		return len(r.segments) > 1
+	}
+	only := r.segments[0]
+	return r.committingWriterCount.Load() > 0 || r.tail.offset()+only.chunksEnd-only.freedChunkBytes > neededBytes
 }
 
 // ReleaseTombstones lets compaction free a deleted file's key with its record.

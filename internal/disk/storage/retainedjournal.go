@@ -86,14 +86,7 @@ func (d *Disk) appendRetainedFiles(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := d.options.FS.Remove(path); err != nil || !isJournalLink(stored) || d.options.ExternalJournal == nil {
-		return err
-	}
-	if err := d.syncDirectory(d.createdCount.Add(1)); err != nil {
-		return err
-	}
-	d.removeUnusedRings(string(stored))
-	return nil
+	return d.releaseJournal(filepath.Base(path))
 }
 
 // salvageEntries appends the files of entries whose keys have no entry. If that fails, it keeps them for OpenJournaledFile.

@@ -19,6 +19,8 @@ type segment struct {
 	chunks segmentFile
 	// chunksEnd is where the next chunk goes. Guarded by Replica.mutex.
 	chunksEnd int64
+	// freedChunkBytes are the holes that this process has punched in chunks that it wrote. Guarded by Replica.mutex.
+	freedChunkBytes int64
 	// chunksCreationNumber is the Disk.createdCount of the chunk file, or 0 before this process needs it.
 	chunksCreationNumber atomic.Int64
 

@@ -103,16 +103,21 @@ func (w *Writer) appendPendingLocked(content []byte) {
 // allocateChunkLocked returns the first page of the writer's next chunk.
 func (w *Writer) allocateChunkLocked(contentLength int) (location, error) {
 	r, space := w.replica, computeChunkSpace(contentLength)
-	w.allocatedLength, w.allocatedBytes = w.allocatedLength+int64(contentLength), w.allocatedBytes+space
+	w.allocatedLength += int64(contentLength)
 	// Registering first lets a compaction find every chunk in its old segments.
 	r.mutex.Lock()
 	if r.writers == nil {
 		r.writers = map[*Writer]struct{}{}
 	}
 	r.writers[w] = struct{}{}
-	r.uploadingBytes += space
 	r.mutex.Unlock()
-	return r.allocateChunk(contentLength, forUpload)
+	start, err := r.allocateChunk(contentLength, forUpload)
+	if err == nil { // Space that the log lacks would hide as much garbage.
+		r.mutex.Lock()
+		r.uploadingBytes, w.allocatedBytes = r.uploadingBytes+space, w.allocatedBytes+space
+		r.mutex.Unlock()
+	}
+	return start, err
 }
 
 // getAllocatedChunkLocked describes a chunk with the room that is not yet written.
@@ -178,6 +183,8 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	if w.err != nil {
 		return FileInfo{}, w.err
 	}
+	w.replica.committingWriterCount.Add(1)
+	defer w.replica.committingWriterCount.Add(-1)
 	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) {
 		w.replica.startStore(&upload, w.describeChunksLocked(), [][]byte{w.pending.Bytes}, done)
 	})
@@ -208,7 +215,7 @@ func (w *Writer) Abort() {
 }
 
 func (w *Writer) finishLocked() {
-	if r := w.replica; w.allocatedBytes > 0 {
+	if r := w.replica; w.allocatedLength > 0 {
 		r.mutex.Lock()
 		delete(r.writers, w)
 		r.uploadingBytes -= w.allocatedBytes

@@ -186,7 +186,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *Disk {
 		}, m.diskWorkers...) {
 			m.workers.Go(func() { run(ctx, d) })
 		}
-		d.PermitRingRemoval()
+		d.PermitRingRemoval(ctx)
 	})
 	return d
 }
