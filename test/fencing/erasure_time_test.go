@@ -3,6 +3,7 @@ package fencing
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -195,5 +198,90 @@ func TestRunningUploadOfADeletedIDHoldsTheErasureTime(t *testing.T) {
 		sender.CloseWithError(io.ErrUnexpectedEOF)
 		c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
 		require.False(c.t, hasContent())
+	})
+}
+
+// findStripeGarbage returns what "admin compact" learns about the shard at address.
+func (v *sealedVolume) findStripeGarbage(address string) *protocol.DeletedContent {
+	response, err := protocol.FindDeletedContent.Call(v.t.Context(), v.peers.Client(address), new(protocol.FindDeletedContentRequest))
+	require.NoError(v.t, err)
+	index := slices.IndexFunc(response.Contents, func(content *protocol.DeletedContent) bool { return content.Replica == 0 && content.GarbageBytes > 0 })
+	require.NotEqual(v.t, -1, index, "%v", response)
+	return response.Contents[index]
+}
+
+func TestStripeThatBeganBeforeADeleteIsNoProofOfItsErasure(t *testing.T) {
+	simulateSealedVolumeWithOptions(t, smallCodeServerCount, options{editMetadataConfig: enableEncoding}, func(v *sealedVolume) {
+		v.requestEncoding()
+		v.waitUntilConverted()
+		address := v.listRemoteShards()[0].address
+		for _, shard := range v.listShards() {
+			shard.server.mounts[0].Load().SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationSync && strings.Contains(path, ".shard") {
+					time.Sleep(2 * time.Second)
+				}
+				return nil
+			})
+		}
+		v.deleteFile(v.ids[4])
+		v.waitUntil("the volume is encoded again", func() bool {
+			response, err := protocol.Compact.Call(v.t.Context(), v.admin, new(protocol.CompactRequest))
+			require.NoError(v.t, err)
+			return response.RemainingCount > 0 && !response.IsIdle
+		})
+		pendingNumber := v.waitForPendingStripe().PendingStripe.Number
+		time.Sleep(time.Second)
+		v.deleteFile(v.ids[5])
+		earlier := v.findStripeGarbage(address)
+		v.waitUntil("the new stripe is active", func() bool { return v.getState().Stripe.Number == pendingNumber })
+		later := v.findStripeGarbage(v.listRemoteShards()[0].address)
+		require.Equal(v.t, pendingNumber, later.FirstSegment)
+		require.LessOrEqual(v.t, later.FirstSegment, earlier.LastSegment)
+	})
+}
+
+func TestCompactionIsIdleWhileAStripeCannotBeEncodedAgain(t *testing.T) {
+	awaitServers := func(config *metaserver.Config) {
+		enableEncoding(config)
+		config.RepairGracePeriod = time.Hour
+	}
+	simulateSealedVolumeWithOptions(t, smallCodeServerCount-1, options{editMetadataConfig: awaitServers}, func(v *sealedVolume) {
+		v.requestEncoding()
+		v.waitUntilConverted()
+		for _, shard := range v.listRemoteShards()[:2] {
+			v.powerOff(shard.server)
+		}
+		v.deleteFile(v.ids[5])
+		time.Sleep(10 * time.Second)
+		for range 10 {
+			response, err := protocol.Compact.Call(v.t.Context(), v.admin, new(protocol.CompactRequest))
+			require.NoError(v.t, err)
+			require.EqualValues(v.t, 1, response.RemainingCount)
+			require.True(v.t, response.IsIdle)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestSearchNeverOmitsADroppedReplicaThatADownloadKeeps(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.assign()
+		parsed, err := fileid.Parse(id)
+		require.NoError(c.t, err)
+		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, strings.Repeat("content ", 1<<18))
+		time.Sleep(time.Second)
+		c.sealImmediately(id)
+		file, err := servers[0].service.(blobapi.Backend).OpenFile(httptest.NewRequestWithContext(c.t.Context(), "GET", "/", nil), parsed, blobapi.Range{})
+		require.NoError(c.t, err)
+		defer file.Close()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
+		request := &protocol.FindDeletedContentRequest{Volumes: []uint32{parsed.Volume}}
+		for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
+			response, err := protocol.FindDeletedContent.Call(c.t.Context(), c.peers.Client(servers[0].address), request)
+			require.NoError(c.t, err)
+			require.NotEmpty(c.t, response.Contents)
+		}
+		c.expectEverywhere(http.StatusNotFound, id, "dropped")
+		require.NotEmpty(c.t, listFilesWith(servers[0].mounts[0].Load().Clone(), "content content "))
 	})
 }

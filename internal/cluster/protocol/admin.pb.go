@@ -1853,8 +1853,10 @@ type CompactResponse struct {
 	// The volumes of all those replicas.
 	Targets []*CompactionTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
 	// The replicas of the request's other volumes whose compaction failed in this pass, and the first of them.
-	FailedCount   uint32      `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
-	FirstFailure  *Compaction `protobuf:"bytes,6,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	FailedCount  uint32      `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	FirstFailure *Compaction `protobuf:"bytes,6,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	// Only stripes remain, and none of them is being encoded again.
+	IsIdle        bool `protobuf:"varint,7,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1931,13 @@ func (x *CompactResponse) GetFirstFailure() *Compaction {
 		return x.FirstFailure
 	}
 	return nil
+}
+
+func (x *CompactResponse) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 // PauseRequest changes the switches that are present. Running jobs finish.
@@ -2186,14 +2195,15 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_grant\x18\x02 \x01(\x04R\tlastGrant\x12\x1f\n" +
 	"\vnext_stripe\x18F \x01(\rR\n" +
-	"nextStripe\"\xc0\x02\n" +
+	"nextStripe\"\xd9\x02\n" +
 	"\x0fCompactResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12#\n" +
 	"\rgarbage_bytes\x18\x02 \x01(\x04R\fgarbageBytes\x12=\n" +
 	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\x12;\n" +
 	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\x12!\n" +
 	"\ffailed_count\x18\x05 \x01(\rR\vfailedCount\x12@\n" +
-	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"\xcd\x01\n" +
+	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\x12\x17\n" +
+	"\ais_idle\x18\a \x01(\bR\x06isIdle\"\xcd\x01\n" +
 	"\fPauseRequest\x12#\n" +
 	"\n" +
 	"compaction\x18\x01 \x01(\bH\x00R\n" +

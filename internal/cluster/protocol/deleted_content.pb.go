@@ -142,6 +142,7 @@ type DeletedContent struct {
 	SizeBytes    uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	GarbageBytes uint64 `protobuf:"varint,5,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// The garbage is gone once a later first_segment exceeds this last_segment.
+	// For a shard, they are the number of its stripe, and that of the newest stripe that has begun, which may have the same garbage.
 	FirstSegment  uint32 `protobuf:"varint,6,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
 	LastSegment   uint32 `protobuf:"varint,7,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields

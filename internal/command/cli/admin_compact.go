@@ -36,36 +36,51 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 	if _, err := c.listTargets(ctx, s); err != nil { // It validates the arguments.
 		return err
 	}
-	status, err := s.getCurrentStatus(ctx)
-	if err != nil {
+	inspection := newClusterInspection(c.Volume)
+	if err := inspection.inspectCluster(ctx, s); err != nil {
 		return err
 	}
-	inspection := newClusterInspection(status, c.Volume)
-	inspection.inspectServers(ctx, s.pool)
 	summary := inspection.summarizeContents(c.MinGarbage)
 	if err := s.printCompactionPlan(summary.due); err != nil || c.DryRun {
 		printObstacles(summary.obstacles)
 		return err
 	}
-	countPending := func() int { return len(summary.due) + summary.transientCount }
-	stalledPassCount := 0
-	for progressTime := time.Now(); countPending() > 0 && time.Since(progressTime) < erasureTimeout; {
-		hasCompacted, err := c.runPass(ctx, s, summary.due)
-		if err != nil {
+	// A shard may have been written to a server since that was found clean, so the last step is a search that finds no work.
+	for summary.countPending() > 0 {
+		if remaining, err := c.compactInspected(ctx, s, inspection); err != nil {
+			printObstacles(remaining.obstacles)
+			return err
+		} else if remaining.countPending() > 0 {
+			return s.reportCompaction(remaining)
+		}
+		if err := inspection.inspectCluster(ctx, s); err != nil {
 			return err
 		}
-		if !hasCompacted && !async.Sleep(ctx, pollInterval) {
-			return errInterrupted
+		summary = inspection.summarizeContents(c.MinGarbage)
+	}
+	return s.reportCompaction(summary)
+}
+
+// compactInspected returns once nothing that inspection has found is pending, or after erasureTimeout without progress.
+func (c *compactCommand) compactInspected(ctx context.Context, s *adminSession, inspection *clusterInspection) (inspectionSummary, error) {
+	summary, stalledPassCount := inspection.summarizeContents(c.MinGarbage), 0
+	for progressTime := time.Now(); summary.countPending() > 0 && time.Since(progressTime) < erasureTimeout; {
+		hasCompacted, err := c.runPass(ctx, s, summary.due)
+		if err != nil {
+			return summary, err
 		}
-		previousCount := countPending()
+		if !hasCompacted && !async.Sleep(ctx, pollInterval) {
+			return inspectionSummary{}, errInterrupted
+		}
+		previousCount := summary.countPending()
 		inspection.inspectServers(ctx, s.pool)
-		if summary = inspection.summarizeContents(c.MinGarbage); countPending() < previousCount {
+		if summary = inspection.summarizeContents(c.MinGarbage); summary.countPending() < previousCount {
 			progressTime, stalledPassCount = time.Now(), 0
 		} else if hasCompacted && stalledPassCount < maxStalledPassCount {
 			progressTime, stalledPassCount = time.Now(), stalledPassCount+1
 		}
 	}
-	return s.reportCompaction(summary)
+	return summary, nil
 }
 
 func (c *compactCommand) listTargets(ctx context.Context, s *adminSession) ([]*protocol.CompactionTarget, error) {
@@ -102,7 +117,10 @@ func (c *compactCommand) runPass(ctx context.Context, s *adminSession, due []*pr
 			return progress{}, rpc.Errorf(rpc.Conflict, "replicas that failed to compact: %d, such as that of volume %d at %s; its server's log has the cause",
 				failedCount, firstFailure.Volume, firstFailure.Server)
 		}
-		return progress{remainingCount: int(response.RemainingCount) + len(unsent), description: humanize.IBytes(response.GarbageBytes) + " of garbage"}, nil
+		return progress{
+			remainingCount: int(response.RemainingCount) + len(unsent), description: humanize.IBytes(response.GarbageBytes) + " of garbage", isIdle: response.IsIdle,
+			stallFormat: `%d stripes keep deleted files, and none was encoded again for %s, because too few servers run or have space, or other encodings come first; see "smalti status"`,
+		}, nil
 	})
 }
 

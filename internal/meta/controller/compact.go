@@ -26,6 +26,7 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 	}
 	response, planner, assessor := new(protocol.CompactResponse), c.newPlanner(), c.newReplicaAssessor()
 	var grants []*metadata.VolumeChange
+	response.IsIdle = true
 	for _, target := range targets {
 		status, found := c.state.GetVolumeStatus(target.Volume)
 		if !found {
@@ -43,7 +44,11 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 				response.Compactions = append(response.Compactions, c.describeCompaction(status, index))
 			}
 		}
+		hasDueReplica := response.RemainingCount > previousCount
 		isStripeDue := c.addStripeCompaction(response, status, target, request.MinGarbageRatio)
+		if hasDueReplica || isStripeDue && status.PendingStripe != nil {
+			response.IsIdle = false
+		}
 		if isStripeDue && !request.DryRun && c.state.Settings().EncodingPaused {
 			return nil, rpc.Errorf(rpc.Conflict, "volume %d is encoded, and encoding is paused; resume it first", status.ID)
 		}

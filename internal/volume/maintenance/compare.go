@@ -15,6 +15,8 @@ const manifestTimeout = 5 * time.Second
 // difference is how a replica differs from the metadata.
 type difference struct {
 	isSealed bool
+	// isDropped means that the metadata lists neither files nor deletes.
+	isDropped bool
 	// live are the committed files that are not deleted.
 	live bitmap.Bitmap
 	// absent are the live files without a local copy.
@@ -66,6 +68,7 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse, 
 	}
 	committed, deleted := bitmap.Bitmap(states.Committed), bitmap.Bitmap(states.Deleted)
 	d := difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
+	d.isDropped = states.IsDropped()
 	// A delete may have reached the disk after the states were read. Its file is not lost.
 	var deletedSince bitmap.Bitmap
 	for key := range d.live.Intersect(tombstones).Keys() {

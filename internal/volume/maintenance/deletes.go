@@ -15,6 +15,9 @@ func (s *Service) ApplyDeletes(ctx context.Context, replica Replica) error {
 		return errors.New("the replica is being opened or closed")
 	}
 	d, err := s.compare(ctx, t)
+	if err == nil && d.isDropped {
+		return errors.New("the volume is dropped, and the replica is not erased yet")
+	}
 	if err != nil || d.deletedCopies.Count() == 0 {
 		return err
 	}

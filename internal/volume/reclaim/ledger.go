@@ -179,7 +179,7 @@ func (l *ledger) newReport(findings []finding, now int64, deadline time.Duration
 		}
 		request := &protocol.ReclaimRequest{Volume: content.Volume, Replica: content.Replica, FinishedGrant: found.finishedGrant}
 		if content.Replica == 0 {
-			request.StripeNumber = content.LastSegment
+			request.StripeNumber = content.FirstSegment
 		}
 		report.Requests = append(report.Requests, request)
 	}

@@ -105,8 +105,9 @@ func (s *Service) findDeletedFiles(ctx context.Context, d *disk, id shard.ID, st
 	case !isMember(states.Volume.Stripe, d, id):
 		return nil, errNotActive
 	default:
+		// A pending stripe may have listed its files before their deletes.
 		return &protocol.DeletedContent{
-			Volume: found.volume, FirstSegment: found.stripeNumber, LastSegment: found.stripeNumber,
+			Volume: found.volume, FirstSegment: found.stripeNumber, LastSegment: max(found.stripeNumber, states.Volume.PendingStripe.GetNumber()),
 			SizeBytes: uint64(stored.sizeBytes), GarbageBytes: uint64((byteCount + dataCount - 1) / dataCount),
 		}, nil
 	}
