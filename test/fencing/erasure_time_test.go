@@ -285,3 +285,48 @@ func TestSearchNeverOmitsADroppedReplicaThatADownloadKeeps(t *testing.T) {
 		require.NotEmpty(c.t, listFilesWith(servers[0].mounts[0].Load().Clone(), "content content "))
 	})
 }
+
+func TestRebuildKeepsARemovedDiskUntilItsWipeIsConfirmed(t *testing.T) {
+	for name, removesServer := range map[string]bool{"removed disk": false, "removed server": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateWith(t, 1, []int{2, 2, 2, 2}, shortDeadlineOptions, func(c *cluster, _ []*server) {
+				const content = "the deleted content"
+				id := c.assign()
+				c.sendToAny(http.StatusCreated, http.MethodPut, id, content)
+				time.Sleep(2 * time.Second)
+				owner := c.findServer(c.getVolume(id).Replicas[0].Location.Address)
+				disks := c.powerOff(owner)
+				c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+				deleteTime, removedCount := time.Now(), 1
+				if removesServer {
+					removedCount = len(disks)
+					_, err := protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: owner.address})
+					require.NoError(c.t, err)
+					c.waitUntil("the server is removed", func() bool {
+						_, err := protocol.RemoveServer.Call(c.t.Context(), c.admin, &protocol.RemoveServerRequest{Server: owner.address})
+						return err == nil
+					})
+				} else {
+					c.startReady(owner.address, slices.DeleteFunc(slices.Clone(disks), func(d disk) bool { return len(listFilesWith(d, content)) > 0 })...)
+				}
+				c.waitUntil("the disks are removed", func() bool { return len(c.getStatus().Reclaim.RemovedDisks) == removedCount })
+				for range 2 {
+					time.Sleep(4 * time.Second) // The disks store the list of servers.
+					c.rebuildFromRunningServers()
+					c.waitUntil("the disks have reported", func() bool { return c.getStatus().Reclaim.UnknownDiskCount == 0 })
+					require.Len(c.t, c.getStatus().Reclaim.RemovedDisks, removedCount)
+					require.False(c.t, c.isErasureReported(deleteTime))
+				}
+				request := new(protocol.ConfirmWipedRequest)
+				for _, removed := range c.getStatus().Reclaim.RemovedDisks {
+					require.Equal(c.t, owner.address, removed.Address)
+					request.Disks = append(request.Disks, removed.Id)
+				}
+				require.Len(c.t, request.Disks, removedCount)
+				_, err := protocol.ConfirmWiped.Call(c.t.Context(), c.admin, request)
+				require.NoError(c.t, err)
+				c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+			})
+		})
+	}
+}

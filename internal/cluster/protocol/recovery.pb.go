@@ -300,8 +300,11 @@ type ServerList struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *history.Position      `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The hash of servers.
-	Digest        uint64          `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Servers       []*ListedServer `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	Digest  uint64          `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Servers []*ListedServer `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The disks that may have deleted files: those of the servers, and the removed ones whose wipe is not confirmed.
+	// From cluster version 5 on. The digest covers them.
+	UnwipedDisks  []*UnwipedDisks `protobuf:"bytes,4,rep,name=unwiped_disks,json=unwipedDisks,proto3" json:"unwiped_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +360,65 @@ func (x *ServerList) GetServers() []*ListedServer {
 	return nil
 }
 
+func (x *ServerList) GetUnwipedDisks() []*UnwipedDisks {
+	if x != nil {
+		return x.UnwipedDisks
+	}
+	return nil
+}
+
+type UnwipedDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Disks         []uint64               `protobuf:"fixed64,2,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwipedDisks) Reset() {
+	*x = UnwipedDisks{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwipedDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwipedDisks) ProtoMessage() {}
+
+func (x *UnwipedDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwipedDisks.ProtoReflect.Descriptor instead.
+func (*UnwipedDisks) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnwipedDisks) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *UnwipedDisks) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 type ListedServer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -368,7 +430,7 @@ type ListedServer struct {
 
 func (x *ListedServer) Reset() {
 	*x = ListedServer{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +442,7 @@ func (x *ListedServer) String() string {
 func (*ListedServer) ProtoMessage() {}
 
 func (x *ListedServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +455,7 @@ func (x *ListedServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedServer.ProtoReflect.Descriptor instead.
 func (*ListedServer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListedServer) GetAddress() string {
@@ -422,7 +484,7 @@ type GetServerListRequest struct {
 
 func (x *GetServerListRequest) Reset() {
 	*x = GetServerListRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +496,7 @@ func (x *GetServerListRequest) String() string {
 func (*GetServerListRequest) ProtoMessage() {}
 
 func (x *GetServerListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +509,7 @@ func (x *GetServerListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServerListRequest.ProtoReflect.Descriptor instead.
 func (*GetServerListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetServerListRequest) GetPositions() []*history.Position {
@@ -477,7 +539,7 @@ type PlanRecoveryRequest struct {
 
 func (x *PlanRecoveryRequest) Reset() {
 	*x = PlanRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +551,7 @@ func (x *PlanRecoveryRequest) String() string {
 func (*PlanRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +564,7 @@ func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanRecoveryRequest) GetInventory() []string {
@@ -532,7 +594,7 @@ type GrantedDisk struct {
 
 func (x *GrantedDisk) Reset() {
 	*x = GrantedDisk{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +606,7 @@ func (x *GrantedDisk) String() string {
 func (*GrantedDisk) ProtoMessage() {}
 
 func (x *GrantedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +619,7 @@ func (x *GrantedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantedDisk.ProtoReflect.Descriptor instead.
 func (*GrantedDisk) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantedDisk) GetDisk() uint64 {
@@ -601,7 +663,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +675,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +688,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEvidenceRequest) GetFirstVolume() uint32 {
@@ -661,7 +723,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +735,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +748,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -736,7 +798,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +810,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +823,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Evidence) GetVolumeId() uint32 {
@@ -872,7 +934,7 @@ type StoredShard struct {
 
 func (x *StoredShard) Reset() {
 	*x = StoredShard{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +946,7 @@ func (x *StoredShard) String() string {
 func (*StoredShard) ProtoMessage() {}
 
 func (x *StoredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +959,7 @@ func (x *StoredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShard.ProtoReflect.Descriptor instead.
 func (*StoredShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredShard) GetStripe() []byte {
@@ -928,7 +990,7 @@ type StripeManifest struct {
 
 func (x *StripeManifest) Reset() {
 	*x = StripeManifest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1002,7 @@ func (x *StripeManifest) String() string {
 func (*StripeManifest) ProtoMessage() {}
 
 func (x *StripeManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1015,7 @@ func (x *StripeManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeManifest.ProtoReflect.Descriptor instead.
 func (*StripeManifest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StripeManifest) GetStripe() []byte {
@@ -995,7 +1057,7 @@ type KeySet struct {
 
 func (x *KeySet) Reset() {
 	*x = KeySet{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1069,7 @@ func (x *KeySet) String() string {
 func (*KeySet) ProtoMessage() {}
 
 func (x *KeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1082,7 @@ func (x *KeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySet.ProtoReflect.Descriptor instead.
 func (*KeySet) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeySet) GetBitmap() []uint64 {
@@ -1056,7 +1118,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1130,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1143,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredReplica) GetId() uint32 {
@@ -1151,7 +1213,7 @@ type HeldBitmap struct {
 
 func (x *HeldBitmap) Reset() {
 	*x = HeldBitmap{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1225,7 @@ func (x *HeldBitmap) String() string {
 func (*HeldBitmap) ProtoMessage() {}
 
 func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1238,7 @@ func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldBitmap.ProtoReflect.Descriptor instead.
 func (*HeldBitmap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldBitmap) GetReplica() uint32 {
@@ -1219,7 +1281,7 @@ type ListStoredDigestsRequest struct {
 
 func (x *ListStoredDigestsRequest) Reset() {
 	*x = ListStoredDigestsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1293,7 @@ func (x *ListStoredDigestsRequest) String() string {
 func (*ListStoredDigestsRequest) ProtoMessage() {}
 
 func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1306,7 @@ func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStoredDigestsRequest) GetDisk() uint64 {
@@ -1315,7 +1377,7 @@ type ListStoredDigestsResponse struct {
 
 func (x *ListStoredDigestsResponse) Reset() {
 	*x = ListStoredDigestsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *ListStoredDigestsResponse) String() string {
 func (*ListStoredDigestsResponse) ProtoMessage() {}
 
 func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
@@ -1412,7 +1474,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1486,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1499,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -1638,7 +1700,7 @@ type CheckPositionsRequest struct {
 
 func (x *CheckPositionsRequest) Reset() {
 	*x = CheckPositionsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1712,7 @@ func (x *CheckPositionsRequest) String() string {
 func (*CheckPositionsRequest) ProtoMessage() {}
 
 func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1725,7 @@ func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsRequest.ProtoReflect.Descriptor instead.
 func (*CheckPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckPositionsRequest) GetPositions() []*history.Position {
@@ -1683,7 +1745,7 @@ type CheckPositionsResponse struct {
 
 func (x *CheckPositionsResponse) Reset() {
 	*x = CheckPositionsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1757,7 @@ func (x *CheckPositionsResponse) String() string {
 func (*CheckPositionsResponse) ProtoMessage() {}
 
 func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1770,7 @@ func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsResponse.ProtoReflect.Descriptor instead.
 func (*CheckPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckPositionsResponse) GetIsLacking() []bool {
@@ -1727,7 +1789,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1801,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1814,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -1778,7 +1840,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1852,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[20]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1865,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1858,7 +1920,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1932,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[21]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1945,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1911,7 +1973,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1985,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[22]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1998,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1983,12 +2045,16 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
 	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\x12=\n" +
 	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\n" +
-	"\x10\v\"\x93\x01\n" +
+	"\x10\v\"\xd7\x01\n" +
 	"\n" +
 	"ServerList\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x127\n" +
-	"\aservers\x18\x03 \x03(\v2\x1d.smalti.protocol.ListedServerR\aservers\"<\n" +
+	"\aservers\x18\x03 \x03(\v2\x1d.smalti.protocol.ListedServerR\aservers\x12B\n" +
+	"\runwiped_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.UnwipedDisksR\funwipedDisks\">\n" +
+	"\fUnwipedDisks\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05disks\x18\x02 \x03(\x06R\x05disks\"<\n" +
 	"\fListedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\"q\n" +
@@ -2146,73 +2212,75 @@ func file_internal_cluster_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
 	(*ServerList)(nil),                // 2: smalti.protocol.ServerList
-	(*ListedServer)(nil),              // 3: smalti.protocol.ListedServer
-	(*GetServerListRequest)(nil),      // 4: smalti.protocol.GetServerListRequest
-	(*PlanRecoveryRequest)(nil),       // 5: smalti.protocol.PlanRecoveryRequest
-	(*GrantedDisk)(nil),               // 6: smalti.protocol.GrantedDisk
-	(*ListEvidenceRequest)(nil),       // 7: smalti.protocol.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),      // 8: smalti.protocol.ListEvidenceResponse
-	(*Evidence)(nil),                  // 9: smalti.protocol.Evidence
-	(*StoredShard)(nil),               // 10: smalti.protocol.StoredShard
-	(*StripeManifest)(nil),            // 11: smalti.protocol.StripeManifest
-	(*KeySet)(nil),                    // 12: smalti.protocol.KeySet
-	(*StoredReplica)(nil),             // 13: smalti.protocol.StoredReplica
-	(*HeldBitmap)(nil),                // 14: smalti.protocol.HeldBitmap
-	(*ListStoredDigestsRequest)(nil),  // 15: smalti.protocol.ListStoredDigestsRequest
-	(*ListStoredDigestsResponse)(nil), // 16: smalti.protocol.ListStoredDigestsResponse
-	(*RecoveryPlan)(nil),              // 17: smalti.protocol.RecoveryPlan
-	(*CheckPositionsRequest)(nil),     // 18: smalti.protocol.CheckPositionsRequest
-	(*CheckPositionsResponse)(nil),    // 19: smalti.protocol.CheckPositionsResponse
-	(*ApplyRecoveryRequest)(nil),      // 20: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 21: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 22: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 23: smalti.protocol.RecoveryPage
-	nil,                               // 24: smalti.protocol.Evidence.InitialDisksEntry
-	(*history.Position)(nil),          // 25: smalti.history.Position
-	(*ImportSettings)(nil),            // 26: smalti.protocol.ImportSettings
-	(*Location)(nil),                  // 27: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 28: smalti.protocol.DiskStatus
-	(*DiskOffer)(nil),                 // 29: smalti.protocol.DiskOffer
-	(*ImportState)(nil),               // 30: smalti.protocol.ImportState
-	(*Collection)(nil),                // 31: smalti.protocol.Collection
-	(*Volume)(nil),                    // 32: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 33: smalti.protocol.PinnedDigest
+	(*UnwipedDisks)(nil),              // 3: smalti.protocol.UnwipedDisks
+	(*ListedServer)(nil),              // 4: smalti.protocol.ListedServer
+	(*GetServerListRequest)(nil),      // 5: smalti.protocol.GetServerListRequest
+	(*PlanRecoveryRequest)(nil),       // 6: smalti.protocol.PlanRecoveryRequest
+	(*GrantedDisk)(nil),               // 7: smalti.protocol.GrantedDisk
+	(*ListEvidenceRequest)(nil),       // 8: smalti.protocol.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),      // 9: smalti.protocol.ListEvidenceResponse
+	(*Evidence)(nil),                  // 10: smalti.protocol.Evidence
+	(*StoredShard)(nil),               // 11: smalti.protocol.StoredShard
+	(*StripeManifest)(nil),            // 12: smalti.protocol.StripeManifest
+	(*KeySet)(nil),                    // 13: smalti.protocol.KeySet
+	(*StoredReplica)(nil),             // 14: smalti.protocol.StoredReplica
+	(*HeldBitmap)(nil),                // 15: smalti.protocol.HeldBitmap
+	(*ListStoredDigestsRequest)(nil),  // 16: smalti.protocol.ListStoredDigestsRequest
+	(*ListStoredDigestsResponse)(nil), // 17: smalti.protocol.ListStoredDigestsResponse
+	(*RecoveryPlan)(nil),              // 18: smalti.protocol.RecoveryPlan
+	(*CheckPositionsRequest)(nil),     // 19: smalti.protocol.CheckPositionsRequest
+	(*CheckPositionsResponse)(nil),    // 20: smalti.protocol.CheckPositionsResponse
+	(*ApplyRecoveryRequest)(nil),      // 21: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 22: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 23: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 24: smalti.protocol.RecoveryPage
+	nil,                               // 25: smalti.protocol.Evidence.InitialDisksEntry
+	(*history.Position)(nil),          // 26: smalti.history.Position
+	(*ImportSettings)(nil),            // 27: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 28: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 29: smalti.protocol.DiskStatus
+	(*DiskOffer)(nil),                 // 30: smalti.protocol.DiskOffer
+	(*ImportState)(nil),               // 31: smalti.protocol.ImportState
+	(*Collection)(nil),                // 32: smalti.protocol.Collection
+	(*Volume)(nil),                    // 33: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 34: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
-	25, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	26, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
 	2,  // 1: smalti.protocol.RecoverySource.server_list:type_name -> smalti.protocol.ServerList
-	26, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
-	27, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	28, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	29, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
-	3,  // 6: smalti.protocol.RecoverySource.unlisted_servers:type_name -> smalti.protocol.ListedServer
-	30, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
-	6,  // 8: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	31, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
-	25, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
-	3,  // 11: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	25, // 12: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
-	9,  // 13: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	32, // 14: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	13, // 15: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	12, // 16: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
-	24, // 17: smalti.protocol.Evidence.initial_disks:type_name -> smalti.protocol.Evidence.InitialDisksEntry
-	10, // 18: smalti.protocol.Evidence.shards:type_name -> smalti.protocol.StoredShard
-	11, // 19: smalti.protocol.Evidence.manifest:type_name -> smalti.protocol.StripeManifest
-	14, // 20: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	33, // 21: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 22: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	25, // 23: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	27, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	28, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	29, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	30, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
+	4,  // 6: smalti.protocol.RecoverySource.unlisted_servers:type_name -> smalti.protocol.ListedServer
+	31, // 7: smalti.protocol.RecoverySource.missed_imports:type_name -> smalti.protocol.ImportState
+	7,  // 8: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	32, // 9: smalti.protocol.RecoverySource.collections:type_name -> smalti.protocol.Collection
+	26, // 10: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	4,  // 11: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
+	3,  // 12: smalti.protocol.ServerList.unwiped_disks:type_name -> smalti.protocol.UnwipedDisks
+	26, // 13: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	10, // 14: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	33, // 15: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	14, // 16: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	13, // 17: smalti.protocol.Evidence.saved_keys:type_name -> smalti.protocol.KeySet
+	25, // 18: smalti.protocol.Evidence.initial_disks:type_name -> smalti.protocol.Evidence.InitialDisksEntry
+	11, // 19: smalti.protocol.Evidence.shards:type_name -> smalti.protocol.StoredShard
+	12, // 20: smalti.protocol.Evidence.manifest:type_name -> smalti.protocol.StripeManifest
+	15, // 21: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	34, // 22: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 23: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	26, // 24: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -2230,7 +2298,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_recovery_proto_rawDesc), len(file_internal_cluster_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	}
 	p.skipVolumesBelow(uint32(end + skippedCount))
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
+	p.servers.addRemovedDisks()
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
 	if p.summary.PartialVolumeCount > 0 || p.summary.UnprovenVolumeCount > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -37,7 +38,43 @@ func (s *Service) buildServerList() *protocol.ServerList {
 	for _, listed := range list.Servers {
 		list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)
 	}
+	if s.state.ClusterVersion() >= version.Cluster5 {
+		list.UnwipedDisks = listUnwipedDisks(s.state)
+	}
+	for _, group := range list.UnwipedDisks {
+		for _, disk := range group.Disks {
+			list.Digest += xxh3.HashStringSeed(group.Address, ^disk)
+		}
+	}
 	return list
+}
+
+// listUnwipedDisks has the members too, since the list on the disks may precede a removal.
+func listUnwipedDisks(state *metadata.State) (groups []*protocol.UnwipedDisks) {
+	addGroup := func(server *metadata.Server, disks []uint64) {
+		if len(disks) > 0 {
+			groups = append(groups, &protocol.UnwipedDisks{Address: server.Location.Address, Disks: disks})
+		}
+	}
+	for _, server := range state.Servers() {
+		var members []uint64
+		for _, disk := range server.Disks {
+			if server.HasMemberDisk(disk.ID) {
+				members = append(members, disk.ID)
+			}
+		}
+		addGroup(server, members)
+	}
+	for _, server := range state.ListServersWithSilentDisks() {
+		var removed []uint64
+		for _, disk := range server.SilentDisks {
+			if disk.IsRemoved {
+				removed = append(removed, disk.ID)
+			}
+		}
+		addGroup(server, removed)
+	}
+	return groups
 }
 
 func (s *Service) getServerList(_ context.Context, request *protocol.GetServerListRequest) (*protocol.ServerList, error) {

@@ -30,6 +30,8 @@ type serverSet struct {
 	moveSources map[uint64]bool
 	// minCapacityBytes stands for the capacity of an absent disk, which a cluster of three servers needs for new volumes.
 	minCapacityBytes uint64
+	// unwipedDisks are those of the newest protocol.ServerList.
+	unwipedDisks []*protocol.UnwipedDisks
 }
 
 type presentDisk struct {
@@ -125,6 +127,7 @@ func (s *serverSet) addRememberedServers(sources []*source) {
 		newest, unlisted = newest.SelectNewer(described.ServerList), append(unlisted, described.UnlistedServers...)
 	}
 	var inventory []string
+	s.unwipedDisks = newest.GetUnwipedDisks()
 	for _, server := range slices.Concat(newest.GetServers(), unlisted) {
 		if server.Disk == 0 {
 			inventory = append(inventory, strings.Clone(server.Address))
@@ -138,6 +141,25 @@ func (s *serverSet) addRememberedServers(sources []*source) {
 // addInventory adds to absentWithoutDisk those addresses that no source has or remembers.
 func (s *serverSet) addInventory(addresses []string) {
 	s.absentWithoutDisk = subtractAddresses(slices.Concat(s.absentWithoutDisk, addresses), slices.Collect(maps.Keys(s.byAddress)))
+}
+
+// addRemovedDisks records each of unwipedDisks that no server has, so that the status claims no erasure until it returns or is wiped.
+// It follows the last call of findServerID.
+func (s *serverSet) addRemovedDisks() {
+	isAdded := map[uint64]bool{}
+	for _, group := range s.unwipedDisks {
+		for _, disk := range group.Disks {
+			if owner := s.byDisk[disk]; isAdded[disk] || owner != nil && !owner.FindDisk(disk).Missing {
+				continue
+			}
+			server := cmp.Or(s.byDisk[disk], s.byAddress[group.Address])
+			if server == nil {
+				server = s.addServer(&protocol.Location{Address: group.Address})
+				server.Removed = true
+			}
+			isAdded[disk], server.SilentDisks = true, append(server.SilentDisks, metadata.SilentDisk{ID: disk, IsRemoved: true})
+		}
+	}
 }
 
 func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
