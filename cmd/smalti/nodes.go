@@ -225,8 +225,8 @@ func runNode(ctx context.Context, nodeConfig *node.Config, newService func(node.
 	signal.Ignore(syscall.SIGPIPE) // Go otherwise exits on a write to a closed standard error.
 	logger, flushLog := nodeConfig.NewLogger()
 	defer flushLog()
-	for {
-		process := &node.Node{Config: nodeConfig, Logger: logger, NewService: newService, Reload: reload, AuditOutput: os.Stderr}
+	process := &node.Node{Config: nodeConfig, Logger: logger, NewService: newService, Reload: reload, AuditOutput: os.Stderr}
+	for ; ; process = process.NewSuccessor() {
 		if err := process.Run(ctx); err == nil {
 			return nil
 		} else if !errors.Is(err, node.ErrRestart) {

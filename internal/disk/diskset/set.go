@@ -38,6 +38,7 @@ type Set struct {
 	options     storage.Options
 	directories []*directory
 	cancel      context.CancelFunc
+	isReopened  bool
 	// changed is signaled when an attempt to open a directory has a result.
 	changed async.Signal
 	// initialized is closed once it is known where the directories were mounted before.
@@ -50,7 +51,17 @@ type Set struct {
 // Open opens the existing disks in paths, each with options, whose FS and Logger must be set. It fails if
 // no directory is usable, or if the paths are misconfigured: one is in use, or two have the same disk.
 func Open(paths []string, options storage.Options, registerer prometheus.Registerer) (*Set, error) {
-	s := &Set{options: options, changed: async.NewSignal(), initialized: make(chan struct{})}
+	return open(paths, options, registerer, false)
+}
+
+// Reopen is Open in a process that has closed an earlier Set of paths. That may still hold the lock of a hung disk,
+// so a directory that is locked or fails is only out of service until it opens, even if it is the last.
+func Reopen(paths []string, options storage.Options, registerer prometheus.Registerer) (*Set, error) {
+	return open(paths, options, registerer, true)
+}
+
+func open(paths []string, options storage.Options, registerer prometheus.Registerer, isReopened bool) (*Set, error) {
+	s := &Set{options: options, isReopened: isReopened, changed: async.NewSignal(), initialized: make(chan struct{})}
 	for _, path := range paths {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -153,14 +164,15 @@ func (s *Set) markTimedOut(isPending func(*directory) bool) {
 func (s *Set) checkUsableLocked() error {
 	var failures []error
 	for _, d := range s.directories {
-		if errors.Is(d.err, vfs.ErrLocked) && !d.wasHung || errors.Is(d.err, errDuplicate) {
+		isInUse := errors.Is(d.err, vfs.ErrLocked) && !d.wasHung && !s.isReopened
+		if isInUse || errors.Is(d.err, errDuplicate) {
 			return d.err
 		}
 		if d.err != nil && !errors.Is(d.err, errNotInitialized) {
 			failures = append(failures, d.err)
 		}
 	}
-	if len(failures) < len(s.directories) {
+	if len(failures) < len(s.directories) || s.isReopened {
 		return nil
 	}
 	return errors.Join(failures...)

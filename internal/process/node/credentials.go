@@ -26,6 +26,18 @@ type credentials struct {
 	publicTLS atomic.Pointer[tls.Config]
 	// tokenConnections maps each net.Conn that a token has authorized to that token.
 	tokenConnections sync.Map
+	// files are those in use. Only the goroutine that loads them may read this field, and others after Node.Run.
+	files *credentialFiles
+}
+
+// credentialFiles is the verified content of the files that a Config names.
+type credentialFiles struct {
+	// public has at most one certificate.
+	public []tls.Certificate
+	// The other fields are set only for a member of the cluster.
+	keys        []*auth.Key
+	authorities *x509.CertPool
+	certificate tls.Certificate
 }
 
 // load reads the files that c names. If one is invalid, it changes nothing.
@@ -33,57 +45,69 @@ func (s *credentials) load(c *Config) error {
 	if !c.hasCredentials() {
 		return nil
 	}
-	var public []tls.Certificate
+	files, err := s.readFiles(c)
+	if err == nil {
+		s.applyFiles(files)
+	}
+	return err
+}
+
+func (s *credentials) readFiles(c *Config) (files *credentialFiles, err error) {
+	files = new(credentialFiles)
 	if c.PublicCertFile != "" {
 		certificate, err := auth.ReadKeyPair(c.PublicCertFile, c.PublicKeyFile)
 		if err != nil {
-			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
+			return nil, fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
 		}
 		if err := auth.VerifyPublicCertificate(certificate); err != nil && s.hasValidPublicCertificate() {
-			return fmt.Errorf("browsers would refuse %s: %w", c.PublicCertFile, err)
+			return nil, fmt.Errorf("browsers would refuse %s: %w", c.PublicCertFile, err)
 		}
-		public = append(public, certificate)
+		files.public = []tls.Certificate{certificate}
 	}
-	// Each TLS record is a system call and a packet, and dynamic sizing makes four of a 4 KiB response.
-	publicTLS := &tls.Config{Certificates: public, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
 	if !c.isMember() {
-		s.authority.SetCertificateExpiry(public)
-		s.serverTLS.Store(publicTLS)
-		return nil
+		return files, nil
 	}
-	keys, err := auth.ReadKeys(c.TokenKeyFile)
-	if err != nil {
-		return err
+	if files.keys, err = auth.ReadKeys(c.TokenKeyFile); err != nil {
+		return nil, err
 	}
-	authorities, err := auth.ReadCertificatePool(c.CAFile)
-	if err != nil {
-		return err
+	if files.authorities, err = auth.ReadCertificatePool(c.CAFile); err != nil {
+		return nil, err
 	}
-	certificate, err := auth.ReadKeyPair(c.CertFile, c.KeyFile)
-	if err != nil {
-		return fmt.Errorf("read %s and %s: %w", c.CertFile, c.KeyFile, err)
+	if files.certificate, err = auth.ReadKeyPair(c.CertFile, c.KeyFile); err != nil {
+		return nil, fmt.Errorf("read %s and %s: %w", c.CertFile, c.KeyFile, err)
 	}
 	host, _, _ := net.SplitHostPort(c.Address)
-	if err := auth.VerifyNodeCertificate(certificate, authorities, host); err != nil {
-		return fmt.Errorf("peers would refuse %s for --address %s and --ca-file %s: %w", c.CertFile, c.Address, c.CAFile, err)
+	if err := auth.VerifyNodeCertificate(files.certificate, files.authorities, host); err != nil {
+		return nil, fmt.Errorf("peers would refuse %s for --address %s and --ca-file %s: %w", c.CertFile, c.Address, c.CAFile, err)
 	}
-	served := append([]tls.Certificate{certificate}, public...)
-	s.authority.SetKeys(keys)
+	return files, nil
+}
+
+func (s *credentials) applyFiles(files *credentialFiles) {
+	s.files = files
+	// Each TLS record is a system call and a packet, and dynamic sizing makes four of a 4 KiB response.
+	publicTLS := &tls.Config{Certificates: files.public, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
+	if files.keys == nil {
+		s.authority.SetCertificateExpiry(files.public)
+		s.serverTLS.Store(publicTLS)
+		return
+	}
+	served := append([]tls.Certificate{files.certificate}, files.public...)
+	s.authority.SetKeys(files.keys)
 	s.authority.SetCertificateExpiry(served)
-	if public != nil {
+	if files.public != nil {
 		s.publicTLS.Store(publicTLS)
 	}
 	s.serverTLS.Store(&tls.Config{
 		Certificates: served,
 		// Nodes and clients share the port. Only nodes have certificates.
 		ClientAuth: tls.VerifyClientCertIfGiven,
-		ClientCAs:  authorities,
+		ClientCAs:  files.authorities,
 		NextProtos: publicTLS.NextProtos, DynamicRecordSizingDisabled: true,
 	})
 	for conn, token := range s.tokenConnections.Range {
 		s.closeIfRevoked(conn.(net.Conn), token.(string))
 	}
-	return nil
 }
 
 // hasValidPublicCertificate needs Config.PublicCertFile. An invalid certificate replaces no valid one,

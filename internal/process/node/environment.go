@@ -46,6 +46,8 @@ type Environment struct {
 	Version *version.Active
 	// Zone is that of this node, or empty.
 	Zone string
+	// IsRestart is set if an earlier Service of this process has returned ErrRestart.
+	IsRestart bool
 }
 
 // ErrRestart is the result of Service.Run that asks for a new Node in the same process.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,7 @@ type Node struct {
 	// Listen, if not nil, replaces the TCP listener. The node then opens no socket of the kernel.
 	Listen func() (net.Listener, error)
 
+	isRestart      bool
 	credentials    credentials
 	slowRequests   stagetrace.Recorder
 	shutdownSocket net.Listener
@@ -50,11 +52,26 @@ type Node struct {
 	accessLog      *accesslog.Log // nil without Config.AccessLog.
 }
 
+// NewSuccessor returns the node that continues in this process after Run has returned ErrRestart.
+// It keeps running through the faults that n has tolerated, although they would prevent a start.
+func (n *Node) NewSuccessor() *Node {
+	successor := &Node{
+		Config: n.Config, Logger: n.Logger, NewService: n.NewService, Reload: n.Reload, AuditOutput: n.AuditOutput, Listen: n.Listen, isRestart: true,
+	}
+	if n.credentials.files != nil {
+		successor.credentials.applyFiles(n.credentials.files)
+	}
+	return successor
+}
+
 // Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
 func (n *Node) Run(ctx context.Context) error {
 	credentialSum := n.Config.hashCredentials()
 	if err := n.credentials.load(n.Config); err != nil {
-		return err
+		if !n.isRestart {
+			return err
+		}
+		credentialSum = [sha256.Size]byte{} // watchCredentials then repeats the load, and logs its error.
 	}
 	n.waitForPredecessor(ctx)
 	defer n.releaseSuccessors()
@@ -82,6 +99,7 @@ func (n *Node) Run(ctx context.Context) error {
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
 		Zone:          n.Config.Zone,
+		IsRestart:     n.isRestart,
 		Version:       new(version.Active),
 		Logger:        n.Logger,
 		Metrics:       registry,

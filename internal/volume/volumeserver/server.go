@@ -127,7 +127,11 @@ func New(config Config, environment node.Environment) (*Server, error) {
 }
 
 func openDisks(config Config, environment node.Environment, buffers *bufferpool.Budget) (*diskset.Set, error) {
-	return diskset.Open(config.Directories, storage.Options{
+	open := diskset.Open
+	if environment.IsRestart {
+		open = diskset.Reopen
+	}
+	return open(config.Directories, storage.Options{
 		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID,
 		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(), Buffers: buffers,
 		ExternalJournal: config.newExternalJournal(environment.Version), DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
