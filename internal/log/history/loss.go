@@ -29,6 +29,13 @@ func (x *Position) IsLost(requiredEpoch uint64) bool {
 	return max(x.GetLossEpoch(), uint64(x.GetRecoveryCount())) < requiredEpoch
 }
 
+// IsFromLostDeclaration reports whether x, which may be nil, has an epoch above minEpoch without knowing that minimum. A log begins each
+// declaration after the last minimum, so that epoch is from commands that a restore has lost, and its holder missed the declaration of minEpoch.
+func (x *Position) IsFromLostDeclaration(minEpoch uint64) bool {
+	hasSameRecoveryCount := x.GetLossEpoch()>>epochTimeBits == minEpoch>>epochTimeBits
+	return hasSameRecoveryCount && x.GetLossEpoch() > minEpoch && x.GetRequiredLossEpoch() < minEpoch
+}
+
 // ComparePositions orders the successive positions of one holder. nil precedes all others.
 func ComparePositions(a, b *Position) int {
 	return cmp.Or(cmp.Compare(a.GetRecoveryCount(), b.GetRecoveryCount()), cmp.Compare(a.GetLength(), b.GetLength()), cmp.Compare(a.GetLossEpoch(), b.GetLossEpoch()))

@@ -33,7 +33,8 @@ func excludeLostSources(nodes []*source, servers *[]*source) (loss declaredLoss)
 	}
 	requiredEpochs[0] = loss.record.MinEpoch
 	isLost := func(position *history.Position) bool {
-		return position != nil && position.IsLost(requiredEpochs[position.Incarnation])
+		required := requiredEpochs[position.GetIncarnation()]
+		return position != nil && (position.IsLost(required) || position.IsFromLostDeclaration(required))
 	}
 	for _, member := range nodes {
 		if slices.ContainsFunc(member.Positions, isLost) {

@@ -49,7 +49,9 @@ func (a *admission) getOfferedPosition() *history.Position {
 	if a.position == nil {
 		return nil
 	}
-	return &history.Position{Incarnation: a.position.Incarnation, RecoveryCount: a.position.RecoveryCount, LossEpoch: a.lossEpoch}
+	return &history.Position{
+		Incarnation: a.position.Incarnation, RecoveryCount: a.position.RecoveryCount, LossEpoch: a.lossEpoch, MinLossEpoch: a.position.MinLossEpoch,
+	}
 }
 
 func (a *admission) applyGrant(grant *protocol.DiskGrant) {
