@@ -219,14 +219,17 @@ func (c *Client) MetadataNodes() *rpc.Group { return c.metadata }
 // followMembers keeps the configured addresses beside the reported ones, which
 // may not be reachable from here.
 func (c *Client) followMembers() {
+	// Until a node has answered, the failure of the configured ones would fail every call.
+	delay := minServerPollInterval
 	for {
 		if response, err := protocol.Members.CallAny(c.ctx, c.metadata, &protocol.Empty{}); err == nil {
+			delay = memberRefreshInterval
 			addresses := slices.Concat(c.config.Addresses, response.Members)
 			slices.Sort(addresses)
 			c.metadata.SetAddresses(slices.Compact(addresses))
 		}
 		select {
-		case <-time.After(memberRefreshInterval):
+		case <-time.After(delay):
 		case <-c.ctx.Done():
 			return
 		}

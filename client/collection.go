@@ -34,8 +34,9 @@ func (c assignClass) getName() string {
 
 // assigner is shared by the views of one assignClass.
 type assigner struct {
-	assigns    assignQueues
-	prefetcher prefetcher
+	assigns       assignQueues
+	prefetcher    prefetcher
+	failedVolumes failedVolumeList
 }
 
 type assignerCache struct {
@@ -108,7 +109,7 @@ func (c *Client) callAssign(ctx context.Context, request *protocol.AssignRequest
 	if err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
-	request.HasExactTtl = c.class.isTTLExact
+	request.HasExactTtl, request.AvoidedVolumes = c.class.isTTLExact, c.failedVolumes.listVolumes()
 	response, err := protocol.Assign.CallAny(ctx, c.metadata, request)
 	if err == nil && request.HasExactTtl && !response.HasExactTtl {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "a file keeps its expiry only if every metadata node runs release 0.4.1")

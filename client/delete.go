@@ -84,17 +84,32 @@ func (c *Client) abandon(id fileid.ID, token string, body *source) {
 // removeAbandoned outlasts the outage that failed the upload, unless the client closes. A failure costs only space, and has no caller to report to.
 func (c *Client) removeAbandoned(id fileid.ID, token string, isContent func(FileInfo) bool) {
 	err := c.removeAssigned(id, token)
-	for isTransient(err) && !c.abandoned.isClosing() {
+	for rpc.CodeOf(err).IsNodeSpecific() && !c.abandoned.isClosing() {
 		select {
 		case <-time.After(rand.N(max(c.config.RetryTimeout, maxRetryDelay))):
 		case <-c.abandoned.closing:
 		}
 		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
 		var info FileInfo
-		if info, err = c.StatAsOwner(c.ctx, id.String()); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
+		if info, err = c.statAssigned(id, token); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
 			err = c.removeAssigned(id, token)
 		}
 	}
+}
+
+// statAssigned describes an id that this client has assigned, with abandonToken if its own token may not read the file.
+func (c *Client) statAssigned(id fileid.ID, abandonToken string) (FileInfo, error) {
+	info, err := c.StatAsOwner(c.ctx, id.String())
+	if rpc.CodeOf(err) != rpc.PermissionDenied || abandonToken == "" {
+		return info, err
+	}
+	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken}
+	err = c.callReplicas(c.ctx, callRead, id, func(replicas []*rpc.Client) error {
+		response, err := protocol.StatAbandoned.CallHedged(c.ctx, &c.getHedger, replicas, request)
+		info = newFileInfo(request.FileId, response)
+		return err
+	})
+	return info, exportError("stat "+request.FileId, err)
 }
 
 // removeAssigned deletes an id that this client has assigned, with abandonToken if its own token may not delete.

@@ -114,6 +114,9 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 		if attemptsLeft == 0 || needsNewID(err) || body.sends.failureCount > 0 {
 			attemptsLeft, assign = 0, ids.assign
 			ids.discardVolume(current.id.Volume)
+			if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
+				c.failedVolumes.addVolume(current.id.Volume)
+			}
 			ids.abandon(current.id, current.getAbandonToken(), body)
 		}
 		return err
@@ -235,7 +238,7 @@ func (c *Client) PutWithRenewal(
 	})
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
-	} else if rpc.CodeOf(err) == rpc.NoSpace && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged)) {
+	} else if rpc.CodeOf(err).IsSizeRefusal() && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged)) {
 		err = rpc.Errorf(rpc.Sealed, "another attempt may have stored the content: %s (%s)", rpc.SealedMarker, err.Error())
 	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeStored {
 		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have stored the content; the others refused it: %s", err.Error())

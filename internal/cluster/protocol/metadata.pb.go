@@ -262,9 +262,11 @@ type AssignRequest struct {
 	// 0 selects the ttl of the collection.
 	TtlSeconds uint32 `protobuf:"varint,51,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	// The ttl of the collection does not apply, so a ttl_seconds of 0 means no expiry. It needs the role admin.
-	HasExactTtl   bool `protobuf:"varint,52,opt,name=has_exact_ttl,json=hasExactTtl,proto3" json:"has_exact_ttl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasExactTtl bool `protobuf:"varint,52,opt,name=has_exact_ttl,json=hasExactTtl,proto3" json:"has_exact_ttl,omitempty"`
+	// Volumes that the caller has failed to reach. They are used only if no other has keys. Release 0.4.0 ignores them.
+	AvoidedVolumes []uint32 `protobuf:"varint,53,rep,packed,name=avoided_volumes,json=avoidedVolumes,proto3" json:"avoided_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AssignRequest) Reset() {
@@ -337,6 +339,13 @@ func (x *AssignRequest) GetHasExactTtl() bool {
 		return x.HasExactTtl
 	}
 	return false
+}
+
+func (x *AssignRequest) GetAvoidedVolumes() []uint32 {
+	if x != nil {
+		return x.AvoidedVolumes
+	}
+	return nil
 }
 
 // AssignResponse holds between 1 and id_count ids.
@@ -3520,7 +3529,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xc4\x01\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xed\x01\n" +
 	"\rAssignRequest\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\rR\aidCount\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\rR\n" +
@@ -3531,7 +3540,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"collection\x12\x1f\n" +
 	"\vttl_seconds\x183 \x01(\rR\n" +
 	"ttlSeconds\x12\"\n" +
-	"\rhas_exact_ttl\x184 \x01(\bR\vhasExactTtl\"\xb1\x01\n" +
+	"\rhas_exact_ttl\x184 \x01(\bR\vhasExactTtl\x12'\n" +
+	"\x0favoided_volumes\x185 \x03(\rR\x0eavoidedVolumes\"\xb1\x01\n" +
 	"\x0eAssignResponse\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.smalti.protocol.AssignedRunR\x04runs\x12&\n" +
 	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\x12!\n" +

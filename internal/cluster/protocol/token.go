@@ -13,5 +13,8 @@ var (
 // Abandon is Remove for a caller that may not delete other files. Volume servers serve it.
 var Abandon = rpc.Declare[AbandonRequest, RemoveResponse](63, "Abandon", rpc.RoleAssigner)
 
+// StatAbandoned returns the size and the checksum of a file that the request permits to Abandon. Volume servers serve it from release 0.4.1 on.
+var StatAbandoned = rpc.Declare[AbandonRequest, FileInfo](65, "StatAbandoned", rpc.RoleAssigner)
+
 // IDsPerAbandonToken is the number of consecutive ids that one of AssignedRun.AbandonTokens covers.
 const IDsPerAbandonToken = 255

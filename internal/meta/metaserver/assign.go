@@ -38,6 +38,7 @@ type assignRequest struct {
 	// resolveClass sets these two.
 	class            collection.Class
 	minExpiresAtUnix int64
+	avoidedVolumes   []uint32
 }
 
 // assign appends to runs between 1 and request.idCount new ids, and returns when they expire.
@@ -112,14 +113,14 @@ func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypoo
 	} else if err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "rack %.64q: %w", request.rack, err)
 	}
-	if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix); len(runs) > 0 {
+	if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix, request.avoidedVolumes...); len(runs) > 0 {
 		return runs, nil
 	}
 	s.metrics.assignWaits.Inc()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for pool.Wait(ctx) == nil {
-		if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix); len(runs) > 0 {
+		if runs = pool.TakeUnexpired(runs, request.idCount, request.batchCount, request.minExpiresAtUnix, request.avoidedVolumes...); len(runs) > 0 {
 			return runs, nil
 		}
 		if (s.controller.IsOutOfSpace() || !request.class.IsZero() && s.controller.LacksVolumeSpace()) && !pool.HasUsableVolume() {
@@ -162,7 +163,8 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))
 	runs, expiresAt, err := s.assign(ctx, nil, assignRequest{
 		idCount: idCount, batchCount: batchCount, rack: request.Rack, collection: request.Collection, ttlSeconds: request.TtlSeconds,
-		hasExactTTL: request.HasExactTtl,
+		hasExactTTL:    request.HasExactTtl,
+		avoidedVolumes: request.AvoidedVolumes[:min(len(request.AvoidedVolumes), protocol.MaxAvoidedVolumeCount)],
 	})
 	if err != nil {
 		return nil, err

@@ -104,7 +104,7 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 	return append(ordered, unresponsive...), initialCount
 }
 
-// ErrHedged is wrapped by a NoSpace or Unauthenticated of CallHedged that speaks for only one of several attempts.
+// ErrHedged is wrapped by a NoSpace, TooLarge or Unauthenticated of CallHedged that speaks for only one of several attempts.
 var ErrHedged = errors.New("the call was also sent to another node")
 
 // IsDialError reports whether err includes a failure to connect.
@@ -214,7 +214,7 @@ func (p Procedure[Request, Response]) CallHedged(
 						overtaken.markUnresponsive()
 					}
 				}
-				if CodeOf(result.err) == NoSpace && startedCount > 1 {
+				if CodeOf(result.err).IsSizeRefusal() && startedCount > 1 {
 					return nil, fmt.Errorf("%w (%w)", result.err, ErrHedged)
 				}
 				return result.response, result.err

@@ -36,6 +36,12 @@ func TestOnlyTheAbandonTokenOfAnIDAbandonsIt(t *testing.T) {
 	c.a.delete(id, "Authorization", "Bearer "+token).expect(http.StatusForbidden, "scope")
 	c.b.get(id).expectContent(content)
 
+	info, err := protocol.StatAbandoned.Call(t.Context(), c.a.getClient(), &protocol.AbandonRequest{FileId: id.String(), Token: token})
+	require.NoError(t, err)
+	require.EqualValues(t, len(content), info.Size)
+	_, err = protocol.StatAbandoned.Call(t.Context(), c.a.getClient(), &protocol.AbandonRequest{FileId: other.String(), Token: token})
+	require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(err))
+
 	require.NoError(t, abandonFile(id.String(), token))
 	c.b.get(id).expect(http.StatusNotFound, "")
 	c.b.get(other).expectContent(content)

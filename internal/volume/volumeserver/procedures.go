@@ -26,6 +26,7 @@ func (s *Server) registerProcedures(server *rpc.Server) {
 	protocol.ListLocalVolumes.Handle(server, s.listLocalVolumes)
 	protocol.Remove.Handle(server, s.handleRemove)
 	protocol.Abandon.Handle(server, s.handleAbandon)
+	protocol.StatAbandoned.Handle(server, s.handleStatAbandoned)
 	protocol.AnnounceUpload.Handle(server, s.handleAnnounceUpload)
 	protocol.FindDeletedContent.Handle(server, s.reclaimer.FindDeletedContent)
 }
@@ -204,14 +205,19 @@ func (s *Server) replyWithRange(
 }
 
 func (s *Server) handleAbandon(ctx context.Context, request *protocol.AbandonRequest) (*protocol.RemoveResponse, error) {
-	id, err := fileid.Parse(request.FileId)
-	if err != nil || id.BatchCount != 1 {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "%.64q is not the id of a single assigned file", request.FileId)
-	}
-	if err := s.auth.VerifyAbandonToken(request.Token, id.Volume, id.Key()); err != nil {
+	id, err := s.authorizeAbandon(request)
+	if err != nil {
 		return nil, err
 	}
 	return s.handleRemove(ctx, protocol.EncodeFileID(id))
+}
+
+func (s *Server) authorizeAbandon(request *protocol.AbandonRequest) (fileid.ID, error) {
+	id, err := fileid.Parse(request.FileId)
+	if err != nil || id.BatchCount != 1 {
+		return id, rpc.Errorf(rpc.InvalidArgument, "%.64q is not the id of a single assigned file", request.FileId)
+	}
+	return id, s.auth.VerifyAbandonToken(request.Token, id.Volume, id.Key())
 }
 
 func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {

@@ -112,7 +112,8 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 }
 
 // TakeUnexpired is Take for keys that do not expire before minExpiresAtUnix. It discards the others.
-func (p *Pool) TakeUnexpired(runs []Run, idCount, batchCount uint32, minExpiresAtUnix int64) []Run {
+// It uses avoidedVolumes only if no other volume that is reachable has keys.
+func (p *Pool) TakeUnexpired(runs []Run, idCount, batchCount uint32, minExpiresAtUnix int64, avoidedVolumes ...uint32) []Run {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.class.TTLSeconds != 0 {
@@ -122,7 +123,7 @@ func (p *Pool) TakeUnexpired(runs []Run, idCount, batchCount uint32, minExpiresA
 	}
 	p.largestBatch = max(p.largestBatch, int(batchCount))
 	for idCount > 0 {
-		run, found := p.takeRun(idCount, batchCount)
+		run, found := p.takeRun(idCount, batchCount, avoidedVolumes)
 		if !found {
 			p.missedCount += int(idCount * batchCount)
 			p.refreshRequested.Notify()
@@ -146,11 +147,11 @@ const (
 )
 
 // takeRun tries an active source, then all sources in order.
-func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
+func (p *Pool) takeRun(idCount, batchCount uint32, avoidedVolumes []uint32) (Run, bool) {
 	if len(p.sources) == 0 {
 		return Run{}, false
 	}
-	run, _ := p.takeFromSource(p.chooseActiveSource(), idCount, batchCount)
+	run, _ := p.takeFromSource(p.chooseSource(avoidedVolumes), idCount, batchCount)
 	for position := 0; run.IDCount == 0 && position < len(p.sources); {
 		var isRemoved bool
 		if run, isRemoved = p.takeFromSource(position, idCount, batchCount); !isRemoved {
@@ -158,6 +159,21 @@ func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
 		}
 	}
 	return run, run.IDCount > 0
+}
+
+// chooseSource returns the position of an active source or, if that is avoided, of the best other one.
+func (p *Pool) chooseSource(avoidedVolumes []uint32) int {
+	position := p.chooseActiveSource()
+	if !slices.Contains(avoidedVolumes, p.sources[position].target.Volume) {
+		return position
+	}
+	isAlternative := func(s source) bool {
+		return s.rank < rankUnreachable && !slices.Contains(avoidedVolumes, s.target.Volume)
+	}
+	if other := slices.IndexFunc(p.sources, isAlternative); other >= 0 {
+		return other
+	}
+	return position
 }
 
 // chooseActiveSource returns the position of the next source in rotation, or of a
