@@ -222,7 +222,7 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 	assert.Equal(t, 4, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
 	assert.Equal(t, 6, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
 	assert.Equal(t, 9, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken, IssueReadToken and IndexListNodes")
-	assert.Equal(t, 49, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
+	assert.Equal(t, 50, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
 	assert.Equal(t, 4, countAdmitted(c.volumes[2], expired), "as without a token")
 	assert.Equal(t, 4, countAdmitted(c.volumes[2], ""), "Get, ListLocalVolumes, and Put and AnnounceUpload, which check an upload token")
 	assert.Equal(t, 5, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
