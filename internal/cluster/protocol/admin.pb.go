@@ -430,7 +430,11 @@ type ServerStatus struct {
 	// Unless 0, the server is in maintenance until then.
 	MaintenanceEndUnix int64 `protobuf:"varint,20,opt,name=maintenance_end_unix,json=maintenanceEndUnix,proto3" json:"maintenance_end_unix,omitempty"`
 	// The server is reachable, but gets no uploads because it is cut off from other volume servers.
-	IsIsolated    bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	IsIsolated bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The addresses of the reachable servers that do not answer this one.
+	SilentPeers []string `protobuf:"bytes,90,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
+	// The server's part of ClusterStatus.free_bytes.
+	UsableBytes   uint64 `protobuf:"varint,91,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +551,20 @@ func (x *ServerStatus) GetIsIsolated() bool {
 		return x.IsIsolated
 	}
 	return false
+}
+
+func (x *ServerStatus) GetSilentPeers() []string {
+	if x != nil {
+		return x.SilentPeers
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetUsableBytes() uint64 {
+	if x != nil {
+		return x.UsableBytes
+	}
+	return 0
 }
 
 type DrainStatus struct {
@@ -2061,7 +2079,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
 	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\x128\n" +
 	"\x18maintenance_volume_count\x18\x14 \x01(\x04R\x16maintenanceVolumeCount\x12;\n" +
-	"\x1amissing_shard_volume_count\x18F \x01(\x04R\x17missingShardVolumeCount\"\xca\x03\n" +
+	"\x1amissing_shard_volume_count\x18F \x01(\x04R\x17missingShardVolumeCount\"\x90\x04\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -2077,7 +2095,9 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"replacedBy\x120\n" +
 	"\x14maintenance_end_unix\x18\x14 \x01(\x03R\x12maintenanceEndUnix\x12\x1f\n" +
 	"\vis_isolated\x18\v \x01(\bR\n" +
-	"isIsolated\"\x9b\x01\n" +
+	"isIsolated\x12!\n" +
+	"\fsilent_peers\x18Z \x03(\tR\vsilentPeers\x12!\n" +
+	"\fusable_bytes\x18[ \x01(\x04R\vusableBytes\"\x9b\x01\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +

@@ -398,6 +398,24 @@ func (m *ServerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsableBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.SilentPeers) > 0 {
+		for iNdEx := len(m.SilentPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentPeers[iNdEx])
+			copy(dAtA[i:], m.SilentPeers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentPeers[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.MaintenanceEndUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEndUnix))
 		i--
@@ -2000,6 +2018,15 @@ func (m *ServerStatus) SizeVT() (n int) {
 	}
 	if m.MaintenanceEndUnix != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEndUnix))
+	}
+	if len(m.SilentPeers) > 0 {
+		for _, s := range m.SilentPeers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UsableBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3778,6 +3805,57 @@ func (m *ServerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaintenanceEndUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentPeers = append(m.SilentPeers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsableBytes", wireType)
+			}
+			m.UsableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8172,6 +8250,61 @@ func (m *ServerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaintenanceEndUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SilentPeers = append(m.SilentPeers, stringValue)
+			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsableBytes", wireType)
+			}
+			m.UsableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,6 +39,10 @@ type EncodingStatus struct {
 	UnavailableShardCount uint64 `protobuf:"varint,8,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	// Element i counts the volumes with live files, encoded or not, whose VolumeDetail.tolerable_failure_count is i.
 	VolumeCountsByTolerance []uint64 `protobuf:"varint,9,rep,packed,name=volume_counts_by_tolerance,json=volumeCountsByTolerance,proto3" json:"volume_counts_by_tolerance,omitempty"`
+	// The volumes with live files whose shards violate the placement rules, and those of them that have more shards
+	// in one failure domain than they can lose.
+	MisplacedVolumeCount    uint64 `protobuf:"varint,90,opt,name=misplaced_volume_count,json=misplacedVolumeCount,proto3" json:"misplaced_volume_count,omitempty"`
+	ConcentratedVolumeCount uint64 `protobuf:"varint,91,opt,name=concentrated_volume_count,json=concentratedVolumeCount,proto3" json:"concentrated_volume_count,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -134,6 +138,20 @@ func (x *EncodingStatus) GetVolumeCountsByTolerance() []uint64 {
 		return x.VolumeCountsByTolerance
 	}
 	return nil
+}
+
+func (x *EncodingStatus) GetMisplacedVolumeCount() uint64 {
+	if x != nil {
+		return x.MisplacedVolumeCount
+	}
+	return 0
+}
+
+func (x *EncodingStatus) GetConcentratedVolumeCount() uint64 {
+	if x != nil {
+		return x.ConcentratedVolumeCount
+	}
+	return 0
 }
 
 type StripeDetail struct {
@@ -512,7 +530,7 @@ var File_internal_cluster_protocol_encoding_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_encoding_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/encoding.proto\x12\x0fsmalti.protocol\"\xa5\x03\n" +
+	"(internal/cluster/protocol/encoding.proto\x12\x0fsmalti.protocol\"\x97\x04\n" +
 	"\x0eEncodingStatus\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x120\n" +
@@ -523,7 +541,9 @@ const file_internal_cluster_protocol_encoding_proto_rawDesc = "" +
 	"\vshard_bytes\x18\a \x01(\x04R\n" +
 	"shardBytes\x126\n" +
 	"\x17unavailable_shard_count\x18\b \x01(\x04R\x15unavailableShardCount\x12;\n" +
-	"\x1avolume_counts_by_tolerance\x18\t \x03(\x04R\x17volumeCountsByTolerance\"\x9b\x02\n" +
+	"\x1avolume_counts_by_tolerance\x18\t \x03(\x04R\x17volumeCountsByTolerance\x124\n" +
+	"\x16misplaced_volume_count\x18Z \x01(\x04R\x14misplacedVolumeCount\x12:\n" +
+	"\x19concentrated_volume_count\x18[ \x01(\x04R\x17concentratedVolumeCount\"\x9b\x02\n" +
 	"\fStripeDetail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +

@@ -50,6 +50,20 @@ func (m *EncodingStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConcentratedVolumeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConcentratedVolumeCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.MisplacedVolumeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MisplacedVolumeCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.VolumeCountsByTolerance) > 0 {
 		var pksize2 int
 		for _, num := range m.VolumeCountsByTolerance {
@@ -514,6 +528,12 @@ func (m *EncodingStatus) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MisplacedVolumeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MisplacedVolumeCount))
+	}
+	if m.ConcentratedVolumeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConcentratedVolumeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -924,6 +944,44 @@ func (m *EncodingStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCountsByTolerance", wireType)
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedVolumeCount", wireType)
+			}
+			m.MisplacedVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcentratedVolumeCount", wireType)
+			}
+			m.ConcentratedVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConcentratedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2092,6 +2150,44 @@ func (m *EncodingStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCountsByTolerance", wireType)
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedVolumeCount", wireType)
+			}
+			m.MisplacedVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcentratedVolumeCount", wireType)
+			}
+			m.ConcentratedVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConcentratedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -11,6 +11,9 @@ import (
 // ProbeUpload is a procedure of a volume server.
 var ProbeUpload = rpc.Declare[ProbeUploadRequest, Empty](160, "ProbeUpload", rpc.RoleNode)
 
+// PingPeers is a procedure of a volume server, from cluster version 5. It returns those of the addresses that do not answer the server.
+var PingPeers = rpc.Declare[ServerAddresses, ServerAddresses](169, "PingPeers", rpc.RoleNode)
+
 // CheckInbound is a procedure of a metadata node.
 var CheckInbound = rpc.Declare[CheckInboundRequest, CheckInboundResponse](165, "CheckInbound", rpc.RoleNode)
 

@@ -162,10 +162,14 @@ type NodeStatus struct {
 	// The age of the oldest change that the node does not know to be in a restore point.
 	ArchiveLagMs int64 `protobuf:"varint,16,opt,name=archive_lag_ms,json=archiveLagMs,proto3" json:"archive_lag_ms,omitempty"`
 	// Set while this node archives.
-	Archiver      *ArchiverStatus `protobuf:"bytes,40,opt,name=archiver,proto3" json:"archiver,omitempty"`
-	Zone          string          `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archiver *ArchiverStatus `protobuf:"bytes,40,opt,name=archiver,proto3" json:"archiver,omitempty"`
+	Zone     string          `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The indexes of the nodes that have not answered this one as voters recently.
+	SilentPeers []uint32 `protobuf:"varint,90,rep,packed,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
+	// The ids of some access keys that the node's secret key does not decrypt. Only a readiness check sets it.
+	UndecryptableAccessKeys []string `protobuf:"bytes,91,rep,name=undecryptable_access_keys,json=undecryptableAccessKeys,proto3" json:"undecryptable_access_keys,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -329,6 +333,20 @@ func (x *NodeStatus) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetSilentPeers() []uint32 {
+	if x != nil {
+		return x.SilentPeers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUndecryptableAccessKeys() []string {
+	if x != nil {
+		return x.UndecryptableAccessKeys
+	}
+	return nil
 }
 
 type ArchiverStatus struct {
@@ -966,7 +984,7 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\x87\a\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xe6\a\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -990,7 +1008,9 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x0farchive_problem\x18\x0f \x01(\tR\x0earchiveProblem\x12$\n" +
 	"\x0earchive_lag_ms\x18\x10 \x01(\x03R\farchiveLagMs\x12;\n" +
 	"\barchiver\x18( \x01(\v2\x1f.smalti.indexrpc.ArchiverStatusR\barchiver\x12\x12\n" +
-	"\x04zone\x18\x1e \x01(\tR\x04zone\"W\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12!\n" +
+	"\fsilent_peers\x18Z \x03(\rR\vsilentPeers\x12:\n" +
+	"\x19undecryptable_access_keys\x18[ \x03(\tR\x17undecryptableAccessKeys\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

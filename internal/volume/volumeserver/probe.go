@@ -25,6 +25,26 @@ func (s *Server) registerProbe(server *rpc.Server, peers *rpc.Pool) {
 		}
 		return uploadProber{s.manager, peers}.probeUpload(ctx, request)
 	})
+	protocol.PingPeers.Handle(server, func(ctx context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
+		return &protocol.ServerAddresses{Addresses: listSilentPeers(ctx, peers, request.Addresses)}, nil
+	})
+}
+
+// listSilentPeers returns the addresses that do not answer a ping.
+func listSilentPeers(ctx context.Context, peers *rpc.Pool, addresses []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	silent := make([]string, len(addresses))
+	var pings sync.WaitGroup
+	for index, address := range addresses {
+		pings.Go(func() {
+			if _, err := rpc.Ping.Call(ctx, peers.ProbeClient(address), new(rpc.Bytes)); err != nil {
+				silent[index] = address
+			}
+		})
+	}
+	pings.Wait()
+	return slices.DeleteFunc(silent, func(address string) bool { return address == "" })
 }
 
 // uploadProber serves protocol.ProbeUpload.
