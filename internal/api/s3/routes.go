@@ -106,6 +106,16 @@ func (r *request) isSubresource(name string) bool {
 		!r.isRead() && r.query.Get(name) == "" && name != "versionId" && !strings.HasPrefix(strings.ToLower(name), "x-")
 }
 
+// hasCopySource includes the query, whose parameters become headers only with the parsing of the signature.
+func (r *request) hasCopySource() bool {
+	for name := range r.query {
+		if strings.EqualFold(name, copySourceHeader) {
+			return true
+		}
+	}
+	return r.Header[copySourceHeader] != nil
+}
+
 func (r *request) findRoute() (route, error) {
 	key := routeKey{method: r.Method, kind: onObject}
 	if r.path.Bucket == "" {
@@ -122,7 +132,7 @@ func (r *request) findRoute() (route, error) {
 	slices.Sort(names)
 	key.subresource = strings.Join(names, "&")
 	found, isFound := routes[key]
-	if copyRoute, canCopy := copyRoutes[key]; canCopy && r.Header[copySourceHeader] != nil {
+	if copyRoute, canCopy := copyRoutes[key]; canCopy && r.hasCopySource() {
 		found = copyRoute
 	}
 	switch {
