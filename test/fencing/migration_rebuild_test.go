@@ -53,3 +53,13 @@ func TestRebuildAcceptsAnAbsentServerAsSoonAsTheFinalizeHasReturned(t *testing.T
 		c.requireEarlyFiles(early)
 	})
 }
+
+func TestRebuildKnowsADropWhoseReplicasWereErasedBeforeTheFinalize(t *testing.T) {
+	simulateEarlyClusters(t, func(c *cluster, early *earlyCluster) {
+		c.startEarlyCluster(early.metadataDisks, early.volumeDisks)
+		time.Sleep(10 * time.Second) // Every server erases its replica of the dropped volume.
+		c.finalizeMigration()
+		c.recoverAfterPowerLoss()
+		c.requireEarlyFiles(early)
+	})
+}

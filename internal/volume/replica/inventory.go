@@ -65,6 +65,8 @@ func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64
 	for _, d := range m.listGrantedDisksLocked() {
 		for id := range d.stores {
 			if volume := volumes[id.Volume]; isRetired(volume, id.Replica) && m.MatchesCatalog(d, volume) {
+				// ApplyVolume skips a catalog without an entry. After the erasure, only that entry shows a drop to a rebuild.
+				m.PutVolume(d, CopyVolume(volume))
 				d.retireLocked(id)
 			}
 		}
