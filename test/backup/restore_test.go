@@ -109,6 +109,48 @@ func TestExcludedIDOfAnUnreadableVolumeCostsOnlyThatVolume(t *testing.T) {
 	restored.requireFiles(append(files, avatar))
 }
 
+func TestTemporaryReadErrorIsNeverGivenUp(t *testing.T) {
+	t.Parallel()
+	s, objects, saved := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil), savedObjects{}
+	s.RunCommand("admin", "collection", "create", "avatars")
+	files, avatar := saveFiles(t, s.store, 5, 1000), saveFiles(t, s.store.WithCollection("avatars"), 1, 1000)[0]
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s.connectToS3(s).putObject(saved, "/photos/cat.jpg", 1000)
+	source, volume := s.backUpTo(objects), getVolume(t, avatar)
+	objects.CheckOperation = func(operation, name string) error {
+		if operation == "get" && (strings.Contains(name, "/0000000000/") || name == source.Manifest.FindVolume(volume).Record.Name) {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	repair := s.newBackupConfig(objects)
+	repair.RepairedVolumes = []uint32{volume}
+	_, err := capture.Run(t.Context(), repair)
+	require.ErrorContains(t, err, syscall.EACCES.Error())
+
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	require.ErrorContains(t, restored.restoreFrom(source, true), fmt.Sprintf("the volumes 0,%d are incomplete", volume))
+	restored.requireFiles(files)
+	objects.CheckOperation = nil
+	require.NoError(t, restored.restoreFrom(source, false))
+	restored.requireFiles(append(files, avatar))
+	restored.connectToS3(restored).requireObjects(saved)
+}
+
+func TestLateExclusionFailsIfItsVolumeIsDamaged(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)
+	s.RunCommand("admin", "collection", "create", "avatars")
+	files, avatar := saveFiles(t, s.store, 1, 1000), saveFiles(t, s.store.WithCollection("avatars"), 1, 1000)[0]
+	source, restored := s.backUpTo(objects), startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, false))
+	failReads(objects, source.Manifest.FindVolume(getVolume(t, avatar)).Record.Name)
+	for _, skipsDamage := range []bool{false, true} {
+		require.ErrorContains(t, restored.restoreFrom(source, skipsDamage, avatar, files[0]), "may still serve excluded files")
+	}
+	restored.requireFiles(files)
+}
+
 func TestFailingTargetIsNoDamage(t *testing.T) {
 	t.Parallel()
 	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)

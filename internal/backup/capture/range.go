@@ -112,7 +112,7 @@ func (c *rangeCopy) copyVolumes(ctx context.Context, ids []uint32) error {
 				c.Counters.DoneVolumeCount.Add(1)
 			case groupCtx.Err() != nil:
 				return groupCtx.Err()
-			case !clusterclient.IsUnavailable(err) && !errors.Is(err, image.ErrCorrupt) && !errors.Is(err, repository.ErrDamaged) && !errors.Is(err, errReplacedVolume):
+			case !clusterclient.IsUnavailable(err) && !errors.Is(err, image.ErrCorrupt) && !repository.IsObjectFailure(err) && !errors.Is(err, errReplacedVolume):
 				return fmt.Errorf("volume %d: %w", id, err)
 			case c.failures.Add(id, err) >= maxFailedVolumeCount:
 				return c.failures.Join("have failed, so the backup has stopped")

@@ -144,13 +144,13 @@ func (l *RunListing) ReadLastRun(ctx context.Context) (*Run, error) {
 	return run, l.repository.readMessage(ctx, names[len(names)-1], run)
 }
 
-// VisitProgress calls visit in about the order of the writes. It omits damaged objects, whose work is then repeated.
+// VisitProgress calls visit in about the order of the writes. It omits damaged and unreadable objects, whose work is then repeated.
 func (l *RunListing) VisitProgress(ctx context.Context, visit func(*Progress)) error {
 	for _, name := range l.selectNames("progress-") {
 		progress := new(Progress)
 		if err := l.repository.readMessage(ctx, name, progress); err == nil {
 			visit(progress)
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if !IsObjectFailure(err) {
 			return err
 		}
 	}

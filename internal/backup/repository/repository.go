@@ -21,6 +21,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tink-crypto/tink-go/v2/streamingaead/subtle"
 
@@ -40,11 +41,18 @@ const (
 
 // The errors of this package, for errors.Is.
 var (
-	// ErrDamaged means that an object is missing, unreadable, truncated or corrupt. The text says which.
-	ErrDamaged  = errors.New("the backup is damaged")
-	ErrWrongKey = errors.New("the encryption key is not the one of this backup")
-	ErrNoBackup = errors.New("the location has no complete backup")
+	// ErrDamaged means that an object is missing, truncated, corrupt or on a failed medium. The text says which.
+	ErrDamaged = errors.New("the backup is damaged")
+	// ErrUnreadable means that the target refuses one object. That may end, so it never justifies giving up data.
+	ErrUnreadable = errors.New("an object of the backup is unreadable")
+	ErrWrongKey   = errors.New("the encryption key is not the one of this backup")
+	ErrNoBackup   = errors.New("the location has no complete backup")
 )
+
+// IsObjectFailure reports whether err concerns only one object, so that a command can continue with the other volumes.
+func IsObjectFailure(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnreadable)
+}
 
 // header is the only object that is not encrypted.
 type header struct {
@@ -164,7 +172,13 @@ func (r *Repository) ReadObject(ctx context.Context, object *ObjectRef) ([]byte,
 	return r.decrypt(object.Name, ciphertext, "corrupt")
 }
 
-// getObject fails with ErrDamaged if the target supplies the header after each of two failures of this object, as with a bad sector.
+// isMediumError reports whether err is that of a bad sector, or of a file system's failed checksum.
+func isMediumError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// getObject blames a failure on the object only if the target supplies the header after it.
+// Two medium errors are then ErrDamaged, and any other error is ErrUnreadable.
 func (r *Repository) getObject(ctx context.Context, name string) (ciphertext []byte, err error) {
 	isDefinite := func(err error) bool {
 		return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, target.ErrUnavailable) || ctx.Err() != nil
@@ -175,6 +189,9 @@ func (r *Repository) getObject(ctx context.Context, name string) (ciphertext []b
 		}
 		if _, headerErr := r.target.Get(ctx, headerName); headerErr != nil {
 			return nil, err
+		}
+		if !isMediumError(err) {
+			return nil, fmt.Errorf("%w: %s: %s", ErrUnreadable, name, err.Error())
 		}
 	}
 	return nil, fmt.Errorf("%w: %s is unreadable: %s", ErrDamaged, name, err.Error())

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
@@ -40,9 +39,9 @@ type resolvedIDs struct {
 	damage map[uint32]error
 }
 
-// recordDamage returns every error but repository.ErrDamaged.
+// recordDamage returns err unless repository.IsObjectFailure holds.
 func (r *resolvedIDs) recordDamage(volume uint32, err error) error {
-	if errors.Is(err, repository.ErrDamaged) {
+	if repository.IsObjectFailure(err) {
 		r.damage[volume] = err
 		return nil
 	}

@@ -38,8 +38,12 @@ func (n restoredNames) isSelected(object *names.StoredObject) bool {
 func (r *restore) openNames(ctx context.Context) (restoredNames, error) {
 	snapshot, err := indexcopy.OpenSnapshot(ctx, r.Repository, r.Manifest.Index, indexcopy.GetCurrentPoint(r.Manifest.Index))
 	if errors.Is(err, repository.ErrDamaged) && r.SkipsDamage {
-		return r.openEarlierNames(ctx, err)
-	} else if errors.Is(err, repository.ErrDamaged) {
+		var earlier restoredNames
+		if earlier, err = r.openEarlierNames(ctx, err); err == nil {
+			return earlier, nil
+		}
+	}
+	if repository.IsObjectFailure(err) {
 		return restoredNames{damage: fmt.Errorf("the name index: %w", err)}, nil
 	} else if err != nil {
 		return restoredNames{}, fmt.Errorf("the name index: %w", err)

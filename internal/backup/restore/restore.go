@@ -77,19 +77,8 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		for volume := range r.excluded.files {
-			export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume})
-			if err == nil && export.Description != nil {
-				err = r.deleteExcludedFiles(ctx, export)
-			}
-			if err != nil {
-				return false, err
-			}
-		}
-		if err := r.recordExcludedNeedles(ctx); err != nil {
-			return false, err
-		}
-		return true, nil
+		err := r.excludeAfterFinish(ctx)
+		return err == nil, err
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
 	if err != nil {
@@ -118,6 +107,29 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, err
 	}
 	return r.finish(ctx, index)
+}
+
+// excludeAfterFinish deletes the excluded files of a finished restore. It fails if some are not known and may be served.
+func (r *restore) excludeAfterFinish(ctx context.Context) error {
+	for _, summary := range r.Manifest.Volumes {
+		damage := r.excluded.damage[summary.GetRangeID()]
+		if damage == nil && r.excluded.files[summary.Volume] == nil || summary.IsArchive {
+			continue
+		}
+		export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: summary.Volume})
+		if err != nil {
+			return err
+		} else if export.Description == nil {
+			continue
+		}
+		if err := r.deleteExcludedFiles(ctx, export); err != nil {
+			return err
+		}
+		if damage != nil {
+			r.failures.Add(summary.GetRangeID(), damage)
+		}
+	}
+	return cmp.Or(r.recordExcludedNeedles(ctx), r.failures.Join(`may still serve excluded files; delete those with "smalti rm"`))
 }
 
 func (r *restore) checkCluster(cluster *protocol.ClusterDescription) error {

@@ -90,7 +90,7 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return cmp.Or(u.undeleteObjects(ctx), u.failures.Join("are damaged, so some of their files were not saved"))
+	return cmp.Or(u.undeleteObjects(ctx), u.failures.Join("are damaged or unreadable, so some of their files were not saved"))
 }
 
 // listDeletedKeys returns the stored files of volume that were deleted after u.Since, or may have been.

@@ -48,7 +48,7 @@ func startUpload(ctx context.Context, file repository.File, start func(task func
 	return ctx.Err()
 }
 
-// uploadFiles saves the files with keys under their ids. It continues after a damaged segment.
+// uploadFiles saves the files with keys under their ids. It continues after a damaged or unreadable segment.
 func (r *restore) uploadFiles(ctx context.Context, volume *repository.Volume, keys bitmap.Bitmap) error {
 	var mutex sync.Mutex
 	var damage error
@@ -59,7 +59,7 @@ func (r *restore) uploadFiles(ctx context.Context, volume *repository.Volume, ke
 		}
 		startInSlot(ctx, group, r.segmentSlots, func() error {
 			err := r.skipDamage(volume.Description.Id, r.uploadSegment(ctx, volume, segment, keys))
-			if !isDamage(err) {
+			if !isDamage(err) && !errors.Is(err, repository.ErrUnreadable) {
 				return err
 			}
 			mutex.Lock()

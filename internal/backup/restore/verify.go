@@ -3,7 +3,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -51,12 +50,12 @@ func Verify(ctx context.Context, source Source, ids *protocol.VolumeIDRange) err
 			return err
 		}
 	}
-	return v.failures.Join(`are damaged; 0 stands for the name index; name them in "smalti backup --repair" to copy them again`)
+	return v.failures.Join(`are damaged or unreadable; 0 stands for the name index; name the damaged ones in "smalti backup --repair" to copy them again`)
 }
 
-// recordDamage adds err to failures if it is repository.ErrDamaged, and returns every other error.
+// recordDamage adds err to failures if repository.IsObjectFailure holds, and returns every other error.
 func recordDamage(failures *clusterclient.VolumeFailures, volume uint32, err error) error {
-	if errors.Is(err, repository.ErrDamaged) {
+	if repository.IsObjectFailure(err) {
 		failures.Add(volume, err)
 		return nil
 	}

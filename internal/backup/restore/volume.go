@@ -60,7 +60,7 @@ func (r *restore) restoreEach(ctx context.Context, summaries []*repository.Volum
 				return ctx.Err()
 			case isDamage(err):
 				r.failures.Add(summary.Volume, err)
-			case !clusterclient.IsUnavailable(err):
+			case !clusterclient.IsUnavailable(err) && !errors.Is(err, repository.ErrUnreadable):
 				return fmt.Errorf("volume %d: %w", summary.Volume, err)
 			case r.failures.Add(summary.Volume, err) >= maxUnavailableVolumeCount:
 				return r.failures.Join("have failed, so the restore has stopped; run it again")

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
@@ -41,7 +42,7 @@ func (d Directory) Get(ctx context.Context, name string) ([]byte, error) {
 
 // Delete implements Target. It also removes the directories that it empties, except those at the top.
 func (d Directory) Delete(ctx context.Context, name string) error {
-	return ignoreAbsence(directory{path: string(d)}.Delete(ctx, name))
+	return directory{path: string(d)}.Delete(ctx, name)
 }
 
 // List implements Target.
@@ -58,7 +59,7 @@ func RequireMarker(objects Target, name string, content []byte) Target {
 	return objects
 }
 
-// directory resolves path once for each operation, so the marker and the objects are on the same file system.
+// directory follows symbolic links, so a subdirectory may be on another disk.
 type directory struct {
 	path string
 	// markerName is empty if any directory at path is accepted.
@@ -66,41 +67,55 @@ type directory struct {
 	marker     []byte
 }
 
-func (d directory) runInRoot(operation func(*os.Root) error) error {
-	root, err := os.OpenRoot(d.path)
-	if err == nil {
-		defer root.Close()
-		err = d.checkMarker(root)
-	}
-	if err != nil && d.markerName != "" {
-		// The cause is not wrapped, since fs.ErrNotExist would stand for a missing object.
-		return fmt.Errorf("%w: %s no longer has its %s; mount its file system: %s", ErrUnavailable, d.path, d.markerName, err.Error())
-	} else if err != nil {
+func (d directory) getPath(name string) string {
+	return filepath.Join(d.path, filepath.FromSlash(name))
+}
+
+// runGuarded runs an operation on name. Its result counts only if the marker is present before and after it.
+func (d directory) runGuarded(name string, operation func() error) error {
+	if err := d.checkMarker(); err != nil {
 		return err
 	}
-	if err := operation(root); err != nil {
-		return fmt.Errorf("%s: %w", d.path, err)
+	err := operation()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		err = cmp.Or(d.checkLinks(name), err)
+	}
+	return cmp.Or(d.checkMarker(), err)
+}
+
+func (d directory) checkMarker() error {
+	if d.markerName == "" {
+		return nil
+	}
+	content, err := os.ReadFile(d.getPath(d.markerName))
+	if err == nil && !bytes.Equal(content, d.marker) {
+		err = errors.New("the file has other content")
+	}
+	if err != nil {
+		// The cause is not wrapped, since fs.ErrNotExist would stand for a missing object.
+		return fmt.Errorf("%w: %s no longer has its %s; mount its file system: %s", ErrUnavailable, d.path, d.markerName, err.Error())
 	}
 	return nil
 }
 
-func (d directory) checkMarker(root *os.Root) error {
-	if d.markerName == "" {
-		return nil
+// checkLinks fails if name or one of its parents is a dangling symbolic link, which is no evidence that an object is missing.
+func (d directory) checkLinks(name string) error {
+	for name = path.Clean(name); name != path.Dir(name); name = path.Dir(name) {
+		if destination, err := os.Readlink(d.getPath(name)); err == nil {
+			if _, err := os.Stat(d.getPath(name)); err != nil {
+				return fmt.Errorf("%s is a link to %s; mount its file system: %s", d.getPath(name), destination, err.Error())
+			}
+		}
 	}
-	content, err := root.ReadFile(d.markerName)
-	if err == nil && !bytes.Equal(content, d.marker) {
-		return errors.New("the file has other content")
-	}
-	return err
+	return nil
 }
 
 func (d directory) Put(_ context.Context, name string, content []byte) error {
-	return convertFullError(d.runInRoot(func(root *os.Root) error { return writeFile(root, name, content, root.Rename) }))
+	return convertFullError(d.runGuarded(name, func() error { return d.writeFile(name, content, os.Rename) }))
 }
 
 func (d directory) Create(_ context.Context, name string, content []byte) error {
-	return convertFullError(d.runInRoot(func(root *os.Root) error { return writeFile(root, name, content, root.Link) }))
+	return convertFullError(d.runGuarded(name, func() error { return d.writeFile(name, content, os.Link) }))
 }
 
 func convertFullError(err error) error {
@@ -117,74 +132,77 @@ func ignoreAbsence(err error) error {
 	return err
 }
 
-func writeFile(root *os.Root, name string, content []byte, publish func(oldName, newName string) error) error {
-	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
+func (d directory) writeFile(name string, content []byte, publish func(oldPath, newPath string) error) error {
+	finalPath := d.getPath(name)
+	if err := os.MkdirAll(filepath.Dir(finalPath), 0o700); err != nil {
 		return err
 	}
-	temporaryName := name + "." + rand.Text() + TemporarySuffix
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(finalPath+"."+rand.Text()+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = root.Remove(temporaryName) }() // It is gone after a rename, and a cleanup deletes what remains.
+	defer os.Remove(file.Name()) // It is gone after a rename, and a cleanup deletes what remains.
 	_, err = file.Write(content)
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := publish(temporaryName, name); err != nil {
+	if err := publish(file.Name(), finalPath); err != nil {
 		return err
 	}
 	// This or a concurrent write may have created a parent, and not synced it yet.
 	for err == nil && name != "." {
 		name = path.Dir(name)
-		err = syncDirectory(root, name)
+		err = (vfs.OS{}).SyncDir(d.getPath(name))
 	}
 	return err
 }
 
-func syncDirectory(root *os.Root, name string) error {
-	file, err := root.Open(name)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(file.Sync(), file.Close())
-}
-
 func (d directory) Get(_ context.Context, name string) (content []byte, err error) {
-	err = d.runInRoot(func(root *os.Root) (err error) {
-		content, err = root.ReadFile(name)
+	err = d.runGuarded(name, func() (err error) {
+		content, err = os.ReadFile(d.getPath(name))
 		return err
 	})
 	return content, err
 }
 
 func (d directory) Delete(_ context.Context, name string) error {
-	return d.runInRoot(func(root *os.Root) error {
-		if err := ignoreAbsence(root.Remove(name)); err != nil {
+	return ignoreAbsence(d.runGuarded(name, func() error {
+		err := os.Remove(d.getPath(name))
+		if ignoreAbsence(err) != nil {
 			return err
 		}
-		for name = path.Dir(name); path.Dir(name) != "." && root.Remove(name) == nil; {
-			name = path.Dir(name)
+		// os.Remove would also remove a link to a directory that has objects.
+		for parent := path.Dir(name); path.Dir(parent) != "." && syscall.Rmdir(d.getPath(parent)) == nil; {
+			parent = path.Dir(parent)
 		}
-		return nil
-	})
+		return err
+	}))
 }
 
 func (d directory) List(ctx context.Context, prefix string, visit func(name string) error) error {
 	var entries []fs.DirEntry
-	err := ignoreAbsence(d.runInRoot(func(root *os.Root) (err error) {
-		entries, err = fs.ReadDir(root.FS(), path.Clean(prefix))
+	err := ignoreAbsence(d.runGuarded(prefix, func() (err error) {
+		entries, err = os.ReadDir(d.getPath(prefix))
 		return err
 	}))
 	for _, entry := range entries {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			break
 		}
-		if entry.IsDir() {
-			err = d.List(ctx, prefix+entry.Name()+"/", visit)
+		if name := prefix + entry.Name(); d.isDirectory(name, entry) {
+			err = d.List(ctx, name+"/", visit)
 		} else {
-			err = visit(prefix + entry.Name())
+			err = visit(name)
 		}
 	}
 	return err
+}
+
+// isDirectory is also true of a dangling link, so that its listing fails.
+func (d directory) isDirectory(name string, entry fs.DirEntry) bool {
+	if entry.Type()&fs.ModeSymlink == 0 {
+		return entry.IsDir()
+	}
+	status, err := os.Stat(d.getPath(name))
+	return err != nil || status.IsDir()
 }
