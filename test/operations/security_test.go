@@ -225,8 +225,8 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 	assert.Equal(t, 50, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
 	assert.Equal(t, 4, countAdmitted(c.volumes[2], expired), "as without a token")
 	assert.Equal(t, 4, countAdmitted(c.volumes[2], ""), "Get, ListLocalVolumes, and Put and AnnounceUpload, which check an upload token")
-	assert.Equal(t, 5, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
-	assert.Equal(t, 9, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
+	assert.Equal(t, 6, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon and StatAbandoned, which check an abandon token")
+	assert.Equal(t, 10, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove, GetNodeVersion, ListRemainingContent and FindDeletedContent")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {
