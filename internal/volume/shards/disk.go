@@ -44,6 +44,8 @@ type storedShard struct {
 	// origin is nil until the descriptor has been read.
 	origin    *origin
 	isCorrupt bool
+	// isMarked is set once isCorrupt outlasts a restart.
+	isMarked bool
 	// isErasing is set while the proof for an erasure is collected. Of two disks that each
 	// count on the shard of the other, at least one therefore finds that shard absent.
 	isErasing bool
@@ -88,8 +90,15 @@ func (d *disk) open() (err error) {
 	}
 	d.store.DisposeFile = d.DisposeFile
 	ids, err := d.store.ListShards()
+	if err != nil {
+		return err
+	}
 	for _, id := range ids {
 		d.shards[id] = storedShard{}
+	}
+	marked, err := d.store.LoadMarkers(ids)
+	for _, id := range marked {
+		d.shards[id] = storedShard{isCorrupt: true, isMarked: true}
 	}
 	return err
 }
@@ -184,8 +193,17 @@ func (s *Service) recordReadError(d *disk, id shard.ID, err error) {
 	if !isAboutBytes || d.Err() != nil {
 		return
 	}
-	isNew := false
-	d.updateShard(id, func(stored *storedShard) { isNew, stored.isCorrupt = !stored.isCorrupt, true })
+	isNew, needsMarker := false, false
+	d.updateShard(id, func(stored *storedShard) {
+		isNew, needsMarker = !stored.isCorrupt, !stored.isMarked
+		stored.isCorrupt, stored.isMarked = true, true
+	})
+	if needsMarker {
+		if err := d.store.MarkCorrupt(id); err != nil { // The next read error tries again.
+			d.updateShard(id, func(stored *storedShard) { stored.isMarked = false })
+			s.config.Logger.Warn("record that a shard is corrupt", "disk", d.Directory(), "shard", id.String(), "error", err)
+		}
+	}
 	if isNew {
 		s.metrics.corruptShards.Inc()
 		s.config.Logger.Error("found a corrupt shard", "disk", d.Directory(), "shard", id.String(), "error", err)

@@ -139,6 +139,9 @@ func (s *Service) eraseShard(ctx context.Context, d *disk, id shard.ID, volume *
 	if err := d.store.RemoveShard(id); err != nil {
 		return false, err
 	}
+	if stored, _ := d.getShard(id); stored.isMarked {
+		_ = d.store.RemoveMarker(id) // The next start removes a marker without a shard.
+	}
 	d.updateShard(id, func(stored *storedShard) { stored.sizeBytes = 0 })
 	d.mutex.Lock()
 	delete(d.shards, id)

@@ -116,6 +116,9 @@ func (s *Service) commitWrite(d *disk, w *pendingWrite, encoded []byte) error {
 		return err
 	}
 	commitErr := w.writer.Commit(encoded)
+	if previous, _ := d.getShard(w.id); commitErr == nil && previous.isMarked {
+		_ = d.store.RemoveMarker(w.id) // A marker that remains causes one more rebuild after a restart.
+	}
 	sizeBytes, err := d.store.GetSize(w.id)
 	if err != nil {
 		return errors.Join(commitErr, err)
