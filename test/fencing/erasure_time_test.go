@@ -12,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
 
 const shortReclaimDeadline = 20 * time.Second
@@ -329,4 +331,36 @@ func TestRebuildKeepsARemovedDiskUntilItsWipeIsConfirmed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestImportedFileWithARecordedDeleteIsErased(t *testing.T) {
+	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, _ []*server) {
+		c.startMigration()
+		host := c.network.listen("importer:1")
+		defer host.Close()
+		store, err := client.New(client.Config{Addresses: c.metadataAddresses, LocalAddress: host.Endpoint, SpoolLimit: -1})
+		require.NoError(c.t, err)
+		defer store.Close()
+		session, err := importclient.New(store).Open(c.t.Context(), sourceWithPart, importclient.Options{Owner: "test"})
+		require.NoError(c.t, err)
+		contents := map[uint64]string{2: "the deleted content", 3: "the content with another cookie"}
+		for key, content := range contents {
+			reader := io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
+			_, err := session.Save(c.t.Context(), key, uint32(key), importclient.Stamp{1}, reader, importclient.Attributes{}, nil)
+			require.NoError(c.t, err)
+		}
+		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{}))
+		require.NoError(c.t, session.Close())
+		time.Sleep(time.Second)
+		require.Equal(c.t, 3, c.countCopies(contents[2]))
+		for key := range contents {
+			record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: key, Cookie: 2}
+			_, err = protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
+			require.NoError(c.t, err)
+		}
+		deleteTime := time.Now()
+		c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+		require.Zero(c.t, c.countCopies(contents[2]))
+		require.Equal(c.t, 3, c.countCopies(contents[3]))
+	})
 }

@@ -53,6 +53,8 @@ type Service struct {
 	old      *proxy.Client
 	// volumes has a *mappedVolume by reserved id, for those of which this server had an import volume.
 	volumes sync.Map
+	// appliedDeletes has the result of DeleteRecordedFiles by reserved id.
+	appliedDeletes sync.Map
 }
 
 // New returns a service that charges the reads from the old cluster to buffers. The caller closes it.

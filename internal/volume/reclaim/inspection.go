@@ -95,7 +95,7 @@ func (s *Service) inspectStore(ctx context.Context, store *storage.ReplicaStore)
 	content := &protocol.DeletedContent{Volume: store.ID().Volume, Replica: store.ID().Replica}
 	if open := s.findOpenReplica(store); open != nil {
 		earlierKeys := store.ListIncomingKeys()
-		if err := s.maintenance.ApplyDeletes(ctx, open); err != nil {
+		if err := s.applyDeletes(ctx, open); err != nil {
 			content.Obstacle = err.Error()
 		} else if slices.ContainsFunc(append(earlierKeys, store.ListIncomingKeys()...), open.IsDeleted) {
 			content.Obstacle = "an upload or a repair that began before a delete is still writing its file"
@@ -110,6 +110,16 @@ func (s *Service) inspectStore(ctx context.Context, store *storage.ReplicaStore)
 	content.SizeBytes, content.GarbageBytes = uint64(stats.SizeBytes), uint64(stats.GarbageBytes)
 	content.FirstSegment, content.LastSegment = store.GetSegmentRange()
 	return content
+}
+
+// applyDeletes also covers the deletes of imported files that the metadata has only recorded.
+func (s *Service) applyDeletes(ctx context.Context, open *replica.Replica) error {
+	if state := open.Volume().Import; state != nil && !state.IsArchive {
+		if err := s.imports.DeleteRecordedFiles(ctx, state.Source); err != nil {
+			return fmt.Errorf("apply the recorded deletes of the imported volume %d: %w", state.Source, err)
+		}
+	}
+	return s.maintenance.ApplyDeletes(ctx, open)
 }
 
 // checkClosedStoreErased returns nil if store, which gets no compaction grants, has neither garbage nor a deleted file.

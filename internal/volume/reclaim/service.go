@@ -24,6 +24,7 @@ type Service struct {
 	deletes     *deletion.Service
 	shards      *shards.Service
 	maintenance *maintenance.Service
+	imports     Imports
 	ctx         context.Context
 
 	// ledgers has the *diskLedger of each open *replica.Disk.
@@ -31,6 +32,14 @@ type Service struct {
 	stripeSearches              stripeSearches
 	abandonedFiles, holePunches prometheus.Counter
 }
+
+// Imports is the part of *serve.Service that the inspection of an import volume needs.
+type Imports interface {
+	DeleteRecordedFiles(ctx context.Context, source uint32) error
+}
+
+// SetImports must precede replica.Manager.Run.
+func (s *Service) SetImports(imports Imports) { s.imports = imports }
 
 // New returns a service, and registers its procedures and disk workers.
 func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Service, maintenance *maintenance.Service) *Service {

@@ -117,6 +117,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		OpenDownload: s.openDownload, Manager: s.manager, Reads: s.reads, Deletes: s.deletes,
 		Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
 	}, s.readBuffers)
+	s.reclaimer.SetImports(s.imported)
 	s.registerProcedures(environment.RPC)
 	protocol.Echo.Handle(environment.RPC, protocol.ServeEcho)
 	s.registerProbe(environment.RPC, environment.Peers)
