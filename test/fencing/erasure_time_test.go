@@ -20,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const shortReclaimDeadline = 20 * time.Second
@@ -333,34 +334,53 @@ func TestRebuildKeepsARemovedDiskUntilItsWipeIsConfirmed(t *testing.T) {
 	}
 }
 
+// deleteImportedFiles saves two files in a pass, records a delete of the first and one with a wrong cookie
+// of the second, and returns their contents once the status reports those deletes as erased.
+func (c *cluster) deleteImportedFiles(publishesMap bool) (deleted, live string) {
+	c.startMigration()
+	host := c.network.listen("importer:1")
+	defer host.Close()
+	store, err := client.New(client.Config{Addresses: c.metadataAddresses, LocalAddress: host.Endpoint, SpoolLimit: -1})
+	require.NoError(c.t, err)
+	defer store.Close()
+	session, err := importclient.New(store).Open(c.t.Context(), sourceWithPart, importclient.Options{Owner: "test"})
+	require.NoError(c.t, err)
+	contents := map[uint64]string{2: "the deleted content", 3: "the content with another cookie"}
+	for key, content := range contents {
+		reader := io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
+		_, err := session.Save(c.t.Context(), key, uint32(key), importclient.Stamp{1}, reader, importclient.Attributes{}, nil)
+		require.NoError(c.t, err)
+	}
+	if publishesMap {
+		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{}))
+	}
+	require.NoError(c.t, session.Close())
+	time.Sleep(time.Second)
+	require.Equal(c.t, 3, c.countCopies(contents[2]))
+	for key := range contents {
+		record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: key, Cookie: 2}
+		_, err = protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
+		require.NoError(c.t, err)
+	}
+	deleteTime := time.Now()
+	c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+	return contents[2], contents[3]
+}
+
 func TestImportedFileWithARecordedDeleteIsErased(t *testing.T) {
 	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, _ []*server) {
-		c.startMigration()
-		host := c.network.listen("importer:1")
-		defer host.Close()
-		store, err := client.New(client.Config{Addresses: c.metadataAddresses, LocalAddress: host.Endpoint, SpoolLimit: -1})
-		require.NoError(c.t, err)
-		defer store.Close()
-		session, err := importclient.New(store).Open(c.t.Context(), sourceWithPart, importclient.Options{Owner: "test"})
-		require.NoError(c.t, err)
-		contents := map[uint64]string{2: "the deleted content", 3: "the content with another cookie"}
-		for key, content := range contents {
-			reader := io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
-			_, err := session.Save(c.t.Context(), key, uint32(key), importclient.Stamp{1}, reader, importclient.Attributes{}, nil)
-			require.NoError(c.t, err)
-		}
-		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{}))
-		require.NoError(c.t, session.Close())
-		time.Sleep(time.Second)
-		require.Equal(c.t, 3, c.countCopies(contents[2]))
-		for key := range contents {
-			record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: key, Cookie: 2}
-			_, err = protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
-			require.NoError(c.t, err)
-		}
-		deleteTime := time.Now()
-		c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
-		require.Zero(c.t, c.countCopies(contents[2]))
-		require.Equal(c.t, 3, c.countCopies(contents[3]))
+		deleted, live := c.deleteImportedFiles(true)
+		require.Zero(c.t, c.countCopies(deleted))
+		require.Equal(c.t, 3, c.countCopies(live))
+	})
+}
+
+func TestUnpublishedFileWithARecordedDeleteIsErased(t *testing.T) {
+	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, _ []*server) {
+		deleted, _ := c.deleteImportedFiles(false)
+		copyCount := c.countCopies(deleted)
+		knownbug.ExpectFailure(c.t, "An unpublished imported file can be reported as erased", "copies remain", func(t require.TestingT) {
+			require.Zero(t, copyCount, "copies remain")
+		})
 	})
 }
