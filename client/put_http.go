@@ -157,11 +157,15 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		}
 	})
 	// After any other error the connection is broken, and the reader gets the reply or the cause.
-	if failure, found := errors.AsType[*sourceError](r.writeRequest(c, accepted)); found {
+	writeErr := r.writeRequest(c, accepted)
+	if failure, found := errors.AsType[*sourceError](writeErr); found {
 		fail(failure)
 	}
 	reader.Wait()
 	if err := firstErr.Load(); err != nil {
+		if rpc.CodeOf(*err) == rpc.TooLarge || writeErr != nil {
+			r.body.rejectedCount.Add(1)
+		}
 		return FileInfo{}, *err
 	}
 	return info, nil

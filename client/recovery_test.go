@@ -58,6 +58,27 @@ func TestFramedPutReturnsTooLargeOnlyIfOneReplicaGotIt(t *testing.T) {
 	}
 }
 
+func TestHedgedPutWaitsForTheFirstReplicaAfterTooLarge(t *testing.T) {
+	errTooLarge := rpc.Errorf(rpc.TooLarge, "too large")
+	for firstErr, expected := range map[error]error{nil: nil, errTooLarge: ErrTooLarge} {
+		var requestCount atomic.Int32
+		isHedged := make(chan struct{})
+		server, locations := startScriptedNode(t)
+		protocol.Put.Handle(server, func(context.Context, *protocol.PutRequest) (*protocol.FileInfo, error) {
+			if requestCount.Add(1) > 1 {
+				close(isHedged)
+				return nil, errTooLarge
+			}
+			<-isHedged
+			time.Sleep(50 * time.Millisecond)
+			return &protocol.FileInfo{}, firstErr
+		})
+		assignment := Assignment{ID: fileid.ID{Volume: 1, BatchCount: 1}.String()}
+		_, err := connectScriptedNode(t, locations[0], 0).Put(t.Context(), assignment, strings.NewReader("photo"), Attributes{})
+		require.ErrorIs(t, err, expected)
+	}
+}
+
 func TestStreamedPutReturnsTooLargeOnlyIfOneReplicaGotIt(t *testing.T) {
 	for firstStatus, expected := range map[int]error{http.StatusRequestEntityTooLarge: ErrTooLarge, http.StatusServiceUnavailable: ErrSealed} {
 		var requestCount atomic.Int32

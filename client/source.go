@@ -46,6 +46,8 @@ type source struct {
 	sends  sendHistory
 	// requestCount counts the requests that may have carried the content to a replica.
 	requestCount atomic.Int32
+	// rejectedCount counts those of them that were refused as too large, or broke before the end of the content.
+	rejectedCount atomic.Int32
 }
 
 type randomAccessReader interface {

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -238,13 +239,24 @@ func (c *Client) PutWithRenewal(
 	})
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
-	} else if rpc.CodeOf(err).IsSizeRefusal() && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged)) {
+	} else if isRefusalPartial(err, body, assignment.Token) {
 		err = rpc.Errorf(rpc.Sealed, "another attempt may have stored the content: %s (%s)", rpc.SealedMarker, err.Error())
 	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeStored {
 		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have stored the content; the others refused it: %s", err.Error())
 	}
 	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)
+}
+
+// isRefusalPartial reports whether err refuses body for its size, although another request may have stored it.
+func isRefusalPartial(err error, body *source, token string) bool {
+	if code := rpc.CodeOf(err); code != rpc.TooLarge {
+		return code == rpc.NoSpace && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged))
+	}
+	if maxSize := auth.GetLimits(token).MaxSize; 0 < maxSize && maxSize < body.size {
+		return false // Every replica enforces the limit of the token.
+	}
+	return body.requestCount.Load() > body.rejectedCount.Load()
 }
 
 // put offers the content to each replica at most once.
@@ -263,6 +275,9 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 		Id: protocol.EncodeFileID(to.id), Token: to.token,
 		Name: attributes.Name, ContentType: attributes.ContentType, ModifiedAtUnix: attributes.getUnixTimestamp(), Content: content,
 	})
+	if rpc.CodeOf(err) == rpc.TooLarge && !errors.Is(err, rpc.ErrHedged) {
+		body.rejectedCount.Add(1)
+	}
 	if err != nil {
 		return FileInfo{}, err
 	}

@@ -4,8 +4,8 @@
 
 **Cause.** Only `NoSpace` was checked against other attempts.
 
-**Fix.** Both refusals become `ErrSealed` if another request may have carried the content.
+**Fix.** After `TooLarge`, a hedged call waits for its other attempts. The error becomes `ErrSealed` only if the outcome of one is unknown, and the limit is not the token's. A first version returned `ErrSealed` after any hedge, and so hid lasting refusals on a busy machine.
 
-**Test.** `TestFramedPutReturnsTooLargeOnlyIfOneReplicaGotIt`, and the same for streams.
+**Test.** `TestHedgedPutWaitsForTheFirstReplicaAfterTooLarge`, `TestFramedPutReturnsTooLargeOnlyIfOneReplicaGotIt`, and the same for streams.
 
-**Cost.** Content that is too large for every server gets `ErrSealed`, or 503, if its first attempt failed or was hedged.
+**Cost.** Content that is too large for every server gets `ErrSealed`, or 503, if an earlier attempt sent all of it and got no answer.

@@ -61,9 +61,6 @@ func (c Code) IsNodeSpecific() bool {
 	return c == Unavailable || c == Overloaded || c == Misdirected || c == Internal
 }
 
-// IsSizeRefusal reports whether a node refused content for its size. Another node can have more space, or a higher limit.
-func (c Code) IsSizeRefusal() bool { return c == NoSpace || c == TooLarge }
-
 // Error is an error whose code and text cross the wire.
 type Error struct {
 	Code  Code

@@ -113,6 +113,12 @@ func IsDialError(err error) bool {
 	return found && failure.Op == "dial"
 }
 
+// isOutcomeUnknown reports whether a call that failed with err may have taken effect.
+func isOutcomeUnknown(err error) bool {
+	code := CodeOf(err)
+	return code == Sealed || (code == Unavailable || code == Internal) && !IsDialError(err)
+}
+
 // KeepOverload returns the error of the latest node. Of a failed dial and another node's Overloaded,
 // in either order, the result wraps both, and has the code Overloaded.
 func KeepOverload(previous, latest error) error {
@@ -214,13 +220,27 @@ func (p Procedure[Request, Response]) CallHedged(
 						overtaken.markUnresponsive()
 					}
 				}
-				if CodeOf(result.err).IsSizeRefusal() && startedCount > 1 {
+				if CodeOf(result.err) == TooLarge {
+					// Another node can have a higher limit, so the attempts that are still running decide.
+					for ; failedCount+1 < startedCount; failedCount++ {
+						select {
+						case other := <-attempts:
+							if other.err == nil {
+								return other.response, nil
+							}
+							hasUnknownOutcome = hasUnknownOutcome || isOutcomeUnknown(other.err)
+						case <-ctx.Done():
+							hasUnknownOutcome = true
+						}
+					}
+				}
+				if code := CodeOf(result.err); code == NoSpace && startedCount > 1 || code == TooLarge && hasUnknownOutcome {
 					return nil, fmt.Errorf("%w (%w)", result.err, ErrHedged)
 				}
 				return result.response, result.err
 			}
 			failedCount++
-			hasUnknownOutcome = hasUnknownOutcome || CodeOf(result.err) == Unavailable && !IsDialError(result.err)
+			hasUnknownOutcome = hasUnknownOutcome || isOutcomeUnknown(result.err)
 			// A stale location is reported in preference to a transient failure, and any such failure to a failed dial.
 			if code := CodeOf(lastError); code != Misdirected && (code != Unavailable || !IsDialError(result.err)) {
 				lastError = KeepOverload(lastError, result.err)
