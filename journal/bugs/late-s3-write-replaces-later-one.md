@@ -9,7 +9,10 @@
 **Fix.** A gateway sends no write to the index once its client has closed the connection. From cluster version 5 on, each write names the last sequence of the index that the gateway had received before that check.
 Each name hashes to one of 65,536 fences, which also outlast a delete. The index refuses a write if another has passed its fence since that sequence, and the gateway repeats it while its client is still connected.
 So a write that its caller has given up never follows one that began afterwards. Parts, buckets and access keys have fences too.
-A write that is refused twice reserves the fence for up to 128 commands, so faster gateways cannot starve it.
+The oldest write that is refused twice reserves the fence, so faster gateways cannot starve it. That lasts 128 commands and twice as many as the write has waited, but at most 2 s of log time.
+Meanwhile the index refuses the batches of gateways of 0.4.0 that would move that fence, and those repeat them after 20 ms.
+
+**Failed attempts.** A reservation of 128 commands, which writes without a guard passed. A model tester showed that gateways of 0.4.0 then starved an upgraded one. It also ended before a distant gateway's write returned.
 
 **Rejected.** A deadline in log time bounds the delay, but a client's retry arrives sooner than any deadline. The object's version is lost with a delete. To acknowledge an overtaken write without storing it is wrong after a conditional write.
 
@@ -17,6 +20,6 @@ A write that is refused twice reserves the fence for up to 128 commands, so fast
 Such a request is accepted for 15 minutes after its signature, or until its presigned URL expires, and can take effect after a later one. A conditional write is safe there too.
 A batch that has left its gateway lives until that gateway's next one, or until its lease expires.
 
-**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne` in `test/s3`.
+**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne` in `test/s3`.
 
 **Cost.** One more row and one system call for each write, and a second command for a write whose fence has moved, as with concurrent writers of one key. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.

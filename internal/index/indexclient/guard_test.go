@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/names"
@@ -105,4 +106,48 @@ func TestSlowWriterSucceedsBesideFastWritersOfTheSameName(t *testing.T) {
 		}
 		writers.Wait()
 	})
+}
+
+// unguardedLink removes the guards, which the client of release 0.4.0 lacks.
+type unguardedLink struct{ delayedLink }
+
+func (l unguardedLink) SubmitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
+	command = proto.CloneOf(command)
+	for _, operation := range command.GetBatch().GetOperations() {
+		operation.Guard = nil
+	}
+	return l.delayedLink.SubmitCommand(ctx, command)
+}
+
+func TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards(t *testing.T) {
+	for _, hasGuards := range []bool{true, false} {
+		runWithIndex(t, func(t *testing.T, x *testIndex) {
+			x.raiseVersion()
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer cancel()
+			for _, delay := range []time.Duration{200 * time.Microsecond, 270 * time.Microsecond, 330 * time.Microsecond} {
+				var link Transport = delayedLink{x, delay}
+				if !hasGuards {
+					link = unguardedLink{delayedLink{x, delay}}
+				}
+				client := New(link)
+				running.Go(func() { client.Run(ctx) })
+				running.Go(func() {
+					for ctx.Err() == nil {
+						_, err := client.ApplyOperation(ctx, x.newEmptyPut("near"))
+						assert.True(t, err == nil || ctx.Err() != nil, "error %v", err)
+					}
+				})
+			}
+			distant, stop := x.startSecondClient(50 * time.Millisecond)
+			defer stop()
+			for range 3 {
+				result, err := distant.ApplyOperation(x.newContext(time.Second), x.newEmptyPut("distant"))
+				require.NoError(t, err, "hasGuards is %v", hasGuards)
+				require.Equal(t, schema.Status_OK, result.Status)
+			}
+		})
+	}
 }

@@ -12,9 +12,10 @@ import (
 const (
 	// fenceCount bounds the rows of fences. Writes that share one by chance only cost a repetition.
 	fenceCount = 1 << 16
-	// reservationCommandCount is the number of commands for which a reservation waits for its write.
-	// The refused writes are commands too, so it ends without a clock.
-	reservationCommandCount = 128
+	// A reservation waits for its write during minReservationCommandCount commands, and twice as many as that write
+	// has already waited, which exceed its round trip. maxReservationMs bounds the cost of a write that never returns.
+	minReservationCommandCount = 128
+	maxReservationMs           = 2000
 )
 
 // makeFenceKey requires operation.HasFence. Buckets, access keys and settings share one fence.
@@ -36,6 +37,21 @@ func (t *transaction) getGuardSequence() uint64 {
 	return t.state.Sequence + 1
 }
 
+func (t *transaction) hasReservation(fence *schema.Fence) bool {
+	endSequence := fence.ReservedSequence + minReservationCommandCount + 2*(fence.ReservedSequence-fence.FirstRefusalSequence)
+	return fence.ReservedSequence != 0 && t.getGuardSequence() <= endSequence && !t.isDue(fence.ReservationEndTimeMs)
+}
+
+// breaksReservation reports whether operation has no guard, and would overtake a reserved write. Its sender is of an
+// earlier release, which does not know OVERTAKEN, but repeats a batch that is refused as a whole.
+func (t *transaction) breaksReservation(operation *schema.Operation) bool {
+	if operation.Guard != nil || t.getGuardSequence() == 0 || !operation.HasFence() {
+		return false
+	}
+	fence := new(schema.Fence)
+	return t.readRow(makeFenceKey(operation), fence) && t.hasReservation(fence)
+}
+
 // passFence reports whether operation may be applied, and then moves its fence.
 //
 // A write passes only if its caller still waited after every applied write had begun. So none of those can be
@@ -48,20 +64,21 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 	key, fence, guard := makeFenceKey(operation), new(schema.Fence), operation.Guard
 	t.readRow(key, fence)
 	startedBefore := min(cmp.Or(guard.GetFirstRefusalSequence(), sequence), sequence)
-	isReserved := fence.ReservedSequence != 0 && sequence <= fence.ReservedSequence+reservationCommandCount
+	isReserved := t.hasReservation(fence)
 	if guard != nil {
 		isBlocked := isReserved && startedBefore > fence.ReservedSequence
 		if isBlocked || fence.Sequence > guard.BaseSequence {
-			// Without a reservation, faster senders could overtake this one forever.
-			if !isReserved && guard.FirstRefusalSequence != 0 {
+			// Without a reservation, faster senders could overtake this one forever. The oldest write gets it.
+			if guard.FirstRefusalSequence != 0 && (!isReserved || startedBefore < fence.FirstRefusalSequence) {
 				fence.ReservedSequence, fence.ReservedId = sequence, guard.Id
+				fence.FirstRefusalSequence, fence.ReservationEndTimeMs = startedBefore, t.state.TimeMs+maxReservationMs
 				t.writeRow(key, fence)
 			}
 			return false
 		}
 	}
 	if !isReserved || guard.GetId() == fence.ReservedId {
-		fence.ReservedSequence, fence.ReservedId = 0, 0
+		fence = &schema.Fence{Sequence: fence.Sequence}
 	}
 	fence.Sequence = max(fence.Sequence, startedBefore)
 	t.writeRow(key, fence)

@@ -1,6 +1,10 @@
 package names
 
-import "github.com/mosaic-lens/smalti/internal/index/schema"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
 
 type leaseRow struct {
 	id uint64
@@ -69,6 +73,9 @@ func (t *transaction) applyBatch(batch *schema.Batch) *schema.Result {
 	result, resultKey := &schema.Result{}, makeResultKey(lease.id, batch.Number)
 	if t.readRow(resultKey, result) {
 		return result
+	}
+	if slices.ContainsFunc(batch.Operations, t.breaksReservation) {
+		return &schema.Result{Status: schema.Status_NOT_READY}
 	}
 	result.TimeMs = t.state.TimeMs
 	operationResults := make([]schema.OperationResult, len(batch.Operations))

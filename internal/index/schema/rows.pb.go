@@ -29,7 +29,7 @@ const (
 	Status_OK Status = 0
 	// The command's cluster version is not active, or a node does not support the requested one.
 	Status_VERSION_NOT_ACTIVE Status = 1
-	// A majority of the nodes has not reported its clocks yet. Retry.
+	// A majority of the nodes has not reported its clocks yet, or a write without a guard has met a reserved Fence. Retry.
 	Status_NOT_READY Status = 2
 	// The lease is unknown or expired. An earlier copy of the batch may have been applied.
 	Status_LEASE_EXPIRED Status = 3
@@ -303,8 +303,11 @@ type State struct {
 	IsLoading bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// From cluster version 5 on: a resumable upload has started the history, and no bucket was created or loaded since.
 	HasHadNoBucket bool `protobuf:"varint,22,opt,name=has_had_no_bucket,json=hasHadNoBucket,proto3" json:"has_had_no_bucket,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5 on: a file id that an upload reports after this log time stays in ListFinishedUploads
+	// for resumable_expiry_ms. It moves at the raise of the version, at a restore, and when that setting grows.
+	RetentionStartTimeMs int64 `protobuf:"varint,23,opt,name=retention_start_time_ms,json=retentionStartTimeMs,proto3" json:"retention_start_time_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -433,6 +436,13 @@ func (x *State) GetHasHadNoBucket() bool {
 		return x.HasHadNoBucket
 	}
 	return false
+}
+
+func (x *State) GetRetentionStartTimeMs() int64 {
+	if x != nil {
+		return x.RetentionStartTimeMs
+	}
+	return 0
 }
 
 type NodeReport struct {
@@ -1541,8 +1551,10 @@ type Upload struct {
 	// The index does not own this file.
 	FinishedFileId []byte `protobuf:"bytes,11,opt,name=finished_file_id,json=finishedFileId,proto3" json:"finished_file_id,omitempty"`
 	TokenUseCount  uint32 `protobuf:"varint,12,opt,name=token_use_count,json=tokenUseCount,proto3" json:"token_use_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5 on: until when the row of a finished upload outlasts its expiry or termination. Otherwise 0.
+	RetentionEndTimeMs int64 `protobuf:"varint,13,opt,name=retention_end_time_ms,json=retentionEndTimeMs,proto3" json:"retention_end_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -1655,6 +1667,13 @@ func (x *Upload) GetFinishedFileId() []byte {
 func (x *Upload) GetTokenUseCount() uint32 {
 	if x != nil {
 		return x.TokenUseCount
+	}
+	return 0
+}
+
+func (x *Upload) GetRetentionEndTimeMs() int64 {
+	if x != nil {
+		return x.RetentionEndTimeMs
 	}
 	return 0
 }
@@ -2062,8 +2081,12 @@ type Fence struct {
 	// Unless 0, the write with reserved_id was overtaken again at this sequence, and later writes wait for it.
 	ReservedSequence uint64 `protobuf:"varint,2,opt,name=reserved_sequence,json=reservedSequence,proto3" json:"reserved_sequence,omitempty"`
 	ReservedId       uint64 `protobuf:"fixed64,3,opt,name=reserved_id,json=reservedId,proto3" json:"reserved_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The WriteGuard.first_refusal_sequence of that write.
+	FirstRefusalSequence uint64 `protobuf:"varint,4,opt,name=first_refusal_sequence,json=firstRefusalSequence,proto3" json:"first_refusal_sequence,omitempty"`
+	// The log time at which the reservation ends at the latest.
+	ReservationEndTimeMs int64 `protobuf:"varint,5,opt,name=reservation_end_time_ms,json=reservationEndTimeMs,proto3" json:"reservation_end_time_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -2113,6 +2136,20 @@ func (x *Fence) GetReservedSequence() uint64 {
 func (x *Fence) GetReservedId() uint64 {
 	if x != nil {
 		return x.ReservedId
+	}
+	return 0
+}
+
+func (x *Fence) GetFirstRefusalSequence() uint64 {
+	if x != nil {
+		return x.FirstRefusalSequence
+	}
+	return 0
+}
+
+func (x *Fence) GetReservationEndTimeMs() int64 {
+	if x != nil {
+		return x.ReservationEndTimeMs
 	}
 	return 0
 }
@@ -2327,7 +2364,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xfe\x03\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xb5\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2345,7 +2382,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\aload_id\x18\x14 \x01(\x06R\x06loadId\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x15 \x01(\bR\tisLoading\x12)\n" +
-	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\"\x8b\x01\n" +
+	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\x125\n" +
+	"\x17retention_start_time_ms\x18\x17 \x01(\x03R\x14retentionStartTimeMs\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +
@@ -2460,7 +2498,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\bchecksum\x18\b \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x122\n" +
 	"\bmetadata\x18\t \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12&\n" +
 	"\x04tags\x18\n" +
-	" \x03(\v2\x12.smalti.index.PairR\x04tags\"\xe1\x04\n" +
+	" \x03(\v2\x12.smalti.index.PairR\x04tags\"\x94\x05\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.smalti.index.Upload.PhaseR\x05phase\x12$\n" +
@@ -2475,7 +2513,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0eexpire_time_ms\x18\n" +
 	" \x01(\x03R\fexpireTimeMs\x12(\n" +
 	"\x10finished_file_id\x18\v \x01(\fR\x0efinishedFileId\x12&\n" +
-	"\x0ftoken_use_count\x18\f \x01(\rR\rtokenUseCount\"[\n" +
+	"\x0ftoken_use_count\x18\f \x01(\rR\rtokenUseCount\x121\n" +
+	"\x15retention_end_time_ms\x18\r \x01(\x03R\x12retentionEndTimeMs\"[\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -2519,12 +2558,14 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0elow_water_mark\x18\x04 \x01(\x04R\flowWaterMark\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1f\n" +
 	"\vclaim_count\x18\x06 \x01(\x04R\n" +
-	"claimCount\"q\n" +
+	"claimCount\"\xde\x01\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11reserved_sequence\x18\x02 \x01(\x04R\x10reservedSequence\x12\x1f\n" +
 	"\vreserved_id\x18\x03 \x01(\x06R\n" +
-	"reservedId\"\xf1\x01\n" +
+	"reservedId\x124\n" +
+	"\x16first_refusal_sequence\x18\x04 \x01(\x04R\x14firstRefusalSequence\x125\n" +
+	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\"\xf1\x01\n" +
 	"\x06Result\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12=\n" +

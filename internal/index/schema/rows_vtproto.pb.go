@@ -50,6 +50,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionStartTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStartTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.HasHadNoBucket {
 		i--
 		if m.HasHadNoBucket {
@@ -1146,6 +1153,11 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionEndTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionEndTimeMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.TokenUseCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenUseCount))
 		i--
@@ -1605,6 +1617,16 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservationEndTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservationEndTimeMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FirstRefusalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRefusalSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReservedId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservedId))
@@ -1837,6 +1859,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.HasHadNoBucket {
 		n += 3
+	}
+	if m.RetentionStartTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionStartTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2292,6 +2317,9 @@ func (m *Upload) SizeVT() (n int) {
 	if m.TokenUseCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenUseCount))
 	}
+	if m.RetentionEndTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionEndTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2452,6 +2480,12 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.ReservedId != 0 {
 		n += 9
+	}
+	if m.FirstRefusalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstRefusalSequence))
+	}
+	if m.ReservationEndTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservationEndTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2854,6 +2888,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasHadNoBucket = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStartTimeMs", wireType)
+			}
+			m.RetentionStartTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStartTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5710,6 +5763,25 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionEndTimeMs", wireType)
+			}
+			m.RetentionEndTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionEndTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6732,6 +6804,44 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReservedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRefusalSequence", wireType)
+			}
+			m.FirstRefusalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRefusalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationEndTimeMs", wireType)
+			}
+			m.ReservationEndTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservationEndTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7529,6 +7639,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasHadNoBucket = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStartTimeMs", wireType)
+			}
+			m.RetentionStartTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStartTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10418,6 +10547,25 @@ func (m *Upload) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionEndTimeMs", wireType)
+			}
+			m.RetentionEndTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionEndTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11450,6 +11598,44 @@ func (m *Fence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReservedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRefusalSequence", wireType)
+			}
+			m.FirstRefusalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRefusalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationEndTimeMs", wireType)
+			}
+			m.ReservationEndTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservationEndTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
