@@ -1,6 +1,7 @@
 package tus
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"os"
@@ -33,20 +34,26 @@ func checkOrphans(t *testing.T, c *cluster.Cluster, g gatewayClient) {
 		return g.expectPatch(http.StatusNoContent, target, 0, []byte("video")).Get(fileIDHeader)
 	}
 	pending, terminated := g.createUpload("", 5), g.createUpload("", 5)
-	pendingID, orphanID, knownID := finishUpload(pending), finishUpload(terminated), finishUpload(g.createUpload("", 5))
+	pendingID, terminatedID, knownID := finishUpload(pending), finishUpload(terminated), finishUpload(g.createUpload("", 5))
+	var orphan struct{ FID string }
+	require.NoError(t, json.Unmarshal(g.expectStatus(http.StatusCreated, http.MethodPost, "/submit", []byte("video")).body, &orphan))
+	orphanID := orphan.FID
 	g.expectStatus(http.StatusNoContent, http.MethodDelete, terminated, nil)
 	candidatesPath, exportPath := filepath.Join(t.TempDir(), "candidates"), filepath.Join(t.TempDir(), "export")
-	require.NoError(t, os.WriteFile(candidatesPath, []byte(pendingID+"\n"+orphanID+"\n"+knownID+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(candidatesPath, []byte(pendingID+"\n"+terminatedID+"\n"+orphanID+"\n"+knownID+"\n"), 0o600))
 	require.NoError(t, os.WriteFile(exportPath, []byte(knownID+"\n"), 0o600))
 	arguments := []string{"ls", "--candidates", candidatesPath, "--except", exportPath}
 	require.Equal(t, orphanID+"\n", string(c.RunCommand(arguments...)))
 
 	// An upload may have reported its id after this export, and expired since.
 	require.NoError(t, os.Chtimes(candidatesPath, time.Time{}, time.Now().Add(-26*time.Hour)))
-	require.NoError(t, os.Chtimes(exportPath, time.Time{}, time.Now().Add(-25*time.Hour)))
 	output, err := c.NewCommand(arguments...).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "upload-expiry")
+	require.Contains(t, string(output), "predates the start")
+	require.NoError(t, os.Chtimes(exportPath, time.Time{}, time.Now().Add(-25*time.Hour)))
+	output, err = c.NewCommand(arguments...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "above the index's upload-expiry")
 }
 
 func checkIgnoredHeaders(t *testing.T, g, _ gatewayClient) {

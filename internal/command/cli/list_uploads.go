@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
+	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -35,10 +38,28 @@ func (c *ListCommand) omitFinishedUploads(ctx context.Context, s *session, omitt
 			omitted.add(id, settings)
 		}
 		if !page.IsTruncated {
-			return c.checkExportAge(time.Duration(page.State.GetSettings().GetResumableExpiryMs()) * time.Millisecond)
+			uploadExpiry := time.Duration(page.State.GetSettings().GetResumableExpiryMs()) * time.Millisecond
+			return cmp.Or(c.checkExportAge(uploadExpiry), c.checkUploadRetention(page.State))
 		}
 		request = &schema.ListFinishedUploads{Marker: page.NextMarker, Limit: schema.MaxItemCount}
 	}
+}
+
+// checkUploadRetention fails unless the index has every upload that has reported its id since --candidates was listed.
+func (c *ListCommand) checkUploadRetention(state *schema.State) error {
+	if state.GetClusterVersion() < uint32(version.Cluster5) {
+		return fmt.Errorf(`the name index has cluster version %d, so it may have dropped a tus upload that reported its id after the export: `+
+			`run "smalti admin finalize", and list the candidates again`, state.GetClusterVersion())
+	}
+	candidates, err := os.Stat(c.Candidates)
+	if err != nil {
+		return err
+	}
+	if names.AwaitsHistoryID(state) || candidates.ModTime().UnixMilli() < state.RetentionStartTimeMs {
+		return MarkUsageError(fmt.Errorf("--candidates %s predates the start, finalize or restore of the name index, or an increase of its upload-expiry, "+
+			"so the index may lack a tus upload that reported its id after the export: %s", c.Candidates, orphanProcedure))
+	}
+	return nil
 }
 
 // checkExportAge refuses a list so old that an upload may have reported its id after it, and expired since.

@@ -43,7 +43,9 @@ func Apply(store Store, sequence uint64, command *schema.Command) (*schema.Resul
 	if sequence != t.state.Sequence+1 {
 		return nil, fmt.Errorf("index command has sequence %d, expected %d", sequence, t.state.Sequence+1)
 	}
+	retention := describeRetention(t.state)
 	result := t.applyCommand(command)
+	t.updateRetentionStart(retention)
 	if result.TimeMs == 0 { // The stored result of a repeated batch has its own.
 		result.TimeMs = t.state.TimeMs
 	}

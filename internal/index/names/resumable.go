@@ -94,3 +94,23 @@ func (s *snapshot) listFinishedUploads(query *schema.ListFinishedUploads, result
 		}
 	}
 }
+
+// retentionBasis has the parts of the state that decide for how long finished uploads are listed.
+type retentionBasis struct {
+	clusterVersion uint32
+	expiryMs       int64
+	isRestoring    bool
+}
+
+func describeRetention(state *schema.State) retentionBasis {
+	return retentionBasis{state.ClusterVersion, state.Settings.GetResumableExpiryMs(), AwaitsHistoryID(state)}
+}
+
+// updateRetentionStart records that rows may be missing, if previous retained less than the current state promises.
+func (t *transaction) updateRetentionStart(previous retentionBasis) {
+	const minVersion = uint32(version.Cluster5)
+	hasGap := previous.clusterVersion < minVersion || previous.isRestoring || previous.expiryMs < t.state.Settings.GetResumableExpiryMs()
+	if hasGap && t.state.ClusterVersion >= minVersion {
+		t.state.RetentionStartTimeMs = t.state.TimeMs
+	}
+}

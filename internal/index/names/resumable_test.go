@@ -10,7 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
-func TestFinishedUploadIsListedUntilItsLastRepetitionExpires(t *testing.T) {
+func TestFinishedUploadIsListedAfterItsExpiryOrTermination(t *testing.T) {
 	g := newGateway(t)
 	listFiles := func() (fileIDs [][]byte) {
 		for page := (&schema.QueryResult{IsTruncated: true}); page.IsTruncated; {
@@ -36,7 +36,31 @@ func TestFinishedUploadIsListedUntilItsLastRepetitionExpires(t *testing.T) {
 	g.applyKind(&schema.RaiseVersion{ClusterVersion: uint32(version.Cluster5)})
 	g.requireStatus(schema.Status_ALREADY_FINISHED, finishes[1])
 	g.collectAfter(day - 5*time.Minute)
+	g = g.openPeer()
+	g.requireStatus(schema.Status_NO_SUCH_UPLOAD, finishes[0])
+	g.requireOK(&schema.AbortUpload{Upload: &schema.UploadRef{Id: finishes[1].UploadId}})
+	g.requireStatus(schema.Status_NO_SUCH_UPLOAD, finishes[1])
+	g.collectAfter(day - 10*time.Minute)
+	require.Equal(t, [][]byte{finishes[0].FileId, finishes[1].FileId}, listFiles())
+	g.collectAfter(10 * time.Minute)
 	require.Equal(t, [][]byte{finishes[1].FileId}, listFiles())
 	g.collectAfter(10 * time.Minute)
 	require.Empty(t, listFiles())
+}
+
+func TestRetentionStartsAtTheVersionRaiseALongerExpiryAndARestore(t *testing.T) {
+	g := newGateway(t)
+	getStartTimeMs := func() int64 { return g.runQuery(&schema.ListFinishedUploads{Limit: 1}).State.RetentionStartTimeMs }
+	g.requireOK(&schema.CreateUpload{Nonce: computeMD5(""), Resumable: &schema.ResumableTarget{}})
+	for index, applyChange := range []func(){
+		func() { g.applyKind(&schema.RaiseVersion{ClusterVersion: uint32(version.Cluster5)}) },
+		func() { g.requireOK(&schema.Settings{ResumableExpiryMs: (2 * day).Milliseconds()}) },
+		func() { g.applyKind(&schema.RecordRestore{}); g.advanceTime(time.Second) },
+	} {
+		previousTimeMs := getStartTimeMs()
+		g.advanceTime(time.Second)
+		require.Equal(t, previousTimeMs, getStartTimeMs())
+		applyChange()
+		require.Greater(t, getStartTimeMs(), previousTimeMs, "change %d", index)
+	}
 }

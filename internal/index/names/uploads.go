@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/big"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -86,7 +87,7 @@ func (t *transaction) writeUpload(upload *schema.Upload) {
 		t.deleteRow(makeUploadKey(upload.Id))
 		return
 	default:
-		upload.CollectTimeMs = upload.ExpireTimeMs
+		upload.CollectTimeMs = max(upload.ExpireTimeMs, upload.RetentionEndTimeMs)
 	}
 	if upload.CollectTimeMs != 0 {
 		t.writeValue(makeTimerKey(upload.CollectTimeMs, upload.Id), []byte{})
@@ -129,8 +130,17 @@ func (t *transaction) abortUpload(operation *schema.AbortUpload) schema.Status {
 	return schema.Status_OK
 }
 
+// discardUpload makes the upload invisible. The row of a finished one remains for a further expiry, since
+// it keeps a file whose id was just reported out of the list of orphans.
 func (t *transaction) discardUpload(upload *schema.Upload) {
-	t.setUploadPhase(upload, schema.Upload_DISCARDED)
+	isRetained := upload.Phase == schema.Upload_FINISHED && t.state.ClusterVersion >= uint32(version.Cluster5)
+	if isRetained && upload.RetentionEndTimeMs == 0 {
+		upload.RetentionEndTimeMs = upload.ExpireTimeMs + t.state.Settings.ResumableExpiryMs
+		upload.ExpireTimeMs = min(upload.ExpireTimeMs, t.state.TimeMs)
+	}
+	if !isRetained || t.isDue(upload.RetentionEndTimeMs) {
+		t.setUploadPhase(upload, schema.Upload_DISCARDED)
+	}
 	t.writeUpload(upload)
 }
 
