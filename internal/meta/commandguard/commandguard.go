@@ -6,6 +6,7 @@ package commandguard
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,6 +58,8 @@ func (s *Service) GetRevision() uint64 {
 type call struct {
 	guard       *protocol.CommandGuard
 	minRevision uint64
+	// hasAppliedStep is set by ProposeStep.
+	hasAppliedStep *atomic.Bool
 	// response may be nil.
 	response proto.Message
 }
@@ -105,7 +108,7 @@ func (s *Service) serveOnce(
 		_, err := serve(ctx)
 		return nil, err
 	}
-	c := call{guard: guard, minRevision: s.getMinRevision()}
+	c := call{guard: guard, minRevision: s.getMinRevision(), hasAppliedStep: new(atomic.Bool)}
 	if refusal := s.State.GetCommandHistory(c.minRevision).CheckGuard(guard); refusal != nil && !needsCompletion(refusal) {
 		return refusal.Record.GetOutcome(), c.convertRefusal(refusal)
 	}
@@ -128,7 +131,9 @@ func (s *Service) serveOnce(
 			return nil, rpc.Errorf(rpc.Unavailable, "another copy of the command is in progress")
 		}
 	}
-	if needsCompletion(refusal) {
+	// Another command may follow the last step. It has outdated every late copy, and a repetition could refuse the steps' effect.
+	isComplete := refusal.Record == nil && serveErr == nil && c.hasAppliedStep.Load()
+	if isComplete || needsCompletion(refusal) {
 		return nil, serveErr
 	}
 	return refusal.Record.GetOutcome(), c.convertRefusal(refusal)
@@ -205,6 +210,8 @@ func proposeGuarded(ctx context.Context, log Log, proposal replog.Proposal, isSt
 	result, err := log.Propose(ctx, proposal)
 	if refusal, isRefused := result.Value.(*metadata.GuardRefusal); isRefused {
 		result.Value, err = nil, c.convertRefusal(refusal)
+	} else if isStep && err == nil {
+		c.hasAppliedStep.Store(true)
 	}
 	return result, err
 }
