@@ -27,6 +27,9 @@ const (
 	checksDigests
 	// checksFormFields means that the conditions and digests are fields of the body, and not headers.
 	checksFormFields
+	// ignoresObjectMD5 means that the Content-MD5 of an empty request describes the object. The SDK for Java 1.x
+	// sends it with the object's other metadata.
+	ignoresObjectMD5
 
 	checksETags = checksIfMatch | checksIfNoneMatch
 	checksRead  = checksETags | checksIfUnmodifiedSince | checksFreshness
@@ -84,6 +87,9 @@ func listRequestedChecks(header http.Header, honored checkSet) (requested checkS
 func (r *request) enforceChecks(honored checkSet) error {
 	if r.isRead() {
 		honored |= checksCacheValidators
+	}
+	if honored&ignoresObjectMD5 != 0 && r.ContentLength == 0 {
+		r.Header.Del("Content-Md5")
 	}
 	if honored&(checksDigests|checksFormFields) != 0 {
 		_, err := listRequestedChecks(r.Header, honored)

@@ -54,7 +54,9 @@ func TestNoRouteIgnoresAFalseConditionOrDigest(t *testing.T) {
 				target, body := prepareRequest(g, key)
 				response, err := g.SendRequest(t.Context(), key.method, target, []byte(body), append(copyHeaders, header[0], header[1])...)
 				require.NoError(t, err)
-				if response.Status < http.StatusBadRequest {
+				isCopy := key == routeKey{http.MethodPut, onObject, ""} && copyHeaders != nil
+				describesObject := header[0] == "Content-MD5" && (isCopy || key == routeKey{http.MethodPost, onObject, "uploads"})
+				if isAccepted := response.Status < http.StatusBadRequest; isAccepted != describesObject {
 					t.Errorf("%s %s %q with %q got %d", key.method, target, copyHeaders, header, response.Status)
 				}
 			}
@@ -89,10 +91,16 @@ func TestDigestIsNotDisabledByAnotherValue(t *testing.T) {
 	g.expectCode("NoSuchKey", "GET", "/photos/cat", "")
 }
 
-func TestCopyOntoItselfHasTheMD5AsETag(t *testing.T) {
+func TestCopyOntoItselfRewritesAMultipartObjectOnlyForAChecksum(t *testing.T) {
 	g := newBackend(t).newGateway()
 	target, completion := prepareRequest(g, routeKey{http.MethodPost, onObject, "uploadId"})
 	g.expectSuccess("POST", target, completion)
-	g.expectSuccess("PUT", "/photos/cat", "", "x-amz-copy-source", "photos/cat", "x-amz-metadata-directive", "REPLACE")
+	etag := getETag(g.expectContent("/photos/cat", "dog"))
+	headers := []string{"x-amz-copy-source", "photos/cat", "x-amz-metadata-directive", "REPLACE", "Content-Type", "video/mp4"}
+	g.expectSuccess("PUT", "/photos/cat", "", headers...)
+	changed := g.expectContent("/photos/cat", "dog")
+	require.Equal(t, etag, getETag(changed))
+	require.Equal(t, "video/mp4", changed.Header.Get("Content-Type"))
+	g.expectSuccess("PUT", "/photos/cat", "", append(headers, "x-amz-checksum-algorithm", "SHA256")...)
 	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte("dog"))), getETag(g.expectContent("/photos/cat", "dog")))
 }

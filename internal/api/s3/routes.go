@@ -77,7 +77,7 @@ var routes = map[routeKey]route{
 	{http.MethodGet, onObject, "tagging"}:     {(*request).getObjectTags, classOther, 0},
 	{http.MethodPut, onObject, "tagging"}:     {(*request).setObjectTags, classOther, checksDigests},
 	{http.MethodDelete, onObject, "tagging"}:  {(*request).setObjectTags, classOther, 0},
-	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther, checksETags},
+	{http.MethodPost, onObject, "uploads"}:    {(*request).createUpload, classOther, checksETags | ignoresObjectMD5},
 	{http.MethodPut, onObject, "uploadId"}:    {(*request).putPart, classUpload, checksDigests},
 	{http.MethodGet, onObject, "uploadId"}:    {(*request).listParts, classList, 0},
 	{http.MethodPost, onObject, "uploadId"}:   {(*request).completeUpload, classOther, checksETags | checksObjectSize | checksDigests},
@@ -86,7 +86,7 @@ var routes = map[routeKey]route{
 
 // copyRoutes replace those of routes if the request has x-amz-copy-source.
 var copyRoutes = map[routeKey]route{
-	{http.MethodPut, onObject, ""}:         {(*request).copyObject, classUpload, checksETags | checksCopySource},
+	{http.MethodPut, onObject, ""}:         {(*request).copyObject, classUpload, checksETags | checksCopySource | ignoresObjectMD5},
 	{http.MethodPut, onObject, "uploadId"}: {(*request).copyPart, classUpload, checksCopySource | checksCopyRange},
 }
 

@@ -27,10 +27,11 @@ type Copy struct {
 	Algorithm schema.Checksum_Algorithm
 }
 
-// keepsContent reports whether the copy only changes the row of source. That of a multipart object lacks the content's MD5.
+// keepsContent reports whether the copy only changes the row of source, which works for any size and on full disks.
+// A requested checksum covers the whole content, which that of a multipart object may not.
 func (c *Copy) keepsContent(source Object) bool {
-	keepsAlgorithm := c.Algorithm == schema.Checksum_NONE || c.Algorithm == source.Checksum.GetAlgorithm()
-	return c.Source == c.Target.Path && source.PartCount == 0 && keepsAlgorithm
+	hasRequestedChecksum := source.PartCount == 0 && c.Algorithm == source.Checksum.GetAlgorithm()
+	return c.Source == c.Target.Path && (c.Algorithm == schema.Checksum_NONE || hasRequestedChecksum)
 }
 
 // CopyObject copies the bytes, since objects share no file. A copy onto itself never undoes a concurrent write.
