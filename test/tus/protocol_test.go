@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -101,6 +102,8 @@ func checkCollections(t *testing.T, c *cluster.Cluster, first, second gatewayCli
 	// Each metadata node notices the usage by itself, so this copy may still succeed.
 	reply := second.sendRequest(http.MethodPatch, byMetadata, bytes.NewReader(content), listPatchHeaders(0)...)
 	require.Contains(t, []int{http.StatusInsufficientStorage, http.StatusNoContent}, reply.status, "%s", reply.body)
+	reply = second.sendRequest(http.MethodHead, byMetadata, nil)
+	require.Contains(t, []int{http.StatusLocked, http.StatusOK}, reply.status)
 	c.RunCommand("admin", "collection", "set", "stories", "--quota", "1GiB")
 	second.expectStatus(http.StatusUnauthorized, http.MethodGet, "/"+first.describeUpload(byMetadata).Get(fileIDHeader), nil)
 }
@@ -169,4 +172,25 @@ func TestHeadInAnOutageMakesClientsWait(t *testing.T) {
 	cluster.Kill(c.IndexNodes...)
 	require.Equal(t, "1", g.expectStatus(http.StatusLocked, http.MethodHead, target, nil).Get("Retry-After"))
 	g.expectPatch(http.StatusServiceUnavailable, target, 0, []byte("a"))
+}
+
+func TestHeadPastTheConnectionLimitMakesClientsWait(t *testing.T) {
+	t.Parallel()
+	g := gatewayClient{t, startCluster(t).Gateways[0]}
+	target := g.createUpload("", 2)
+	g.node.Command = append(g.node.Command, "--max-connections", "64")
+	cluster.Restart(g.node)
+	for range 70 {
+		connection, err := net.Dial("tcp", g.node.Address)
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = connection.Write([]byte("PUT /submit HTTP/1.1\r\nHost: gateway\r\nContent-Length: 100000\r\n\r\n" + strings.Repeat("a", 1000)))
+		require.NoError(t, err)
+	}
+	status := http.StatusOK
+	cluster.WaitUntil(t, time.Minute, "the gateway refuses a HEAD", func() bool {
+		status = g.sendRequest(http.MethodHead, target, nil).status
+		return status != http.StatusOK
+	})
+	require.Equal(t, http.StatusLocked, status)
 }

@@ -149,6 +149,12 @@ func writeError(w http.ResponseWriter, err error) {
 	httpapi.WriteError(w, err)
 }
 
+// WriteRefusal implements node.RefusalWriter.
+func (s *Server) WriteRefusal(w http.ResponseWriter, r *http.Request, err error) {
+	httpapi.CleanPath(r.URL)
+	writeError(w, tus.ConvertTemporaryError(w, r, err))
+}
+
 // Run closes the lease on the index when ctx ends, and then the client, whose connections that needs.
 func (s *Server) Run(ctx context.Context) error {
 	s.index.Run(ctx)

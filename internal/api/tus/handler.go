@@ -105,11 +105,7 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	}
 	defer func() {
 		metrics.Observe(startTime, e.savedSize, err)
-		// After any other failure of a HEAD, tus-js-client abandons the upload and creates another.
-		if err != nil && getMethod(r) == http.MethodHead && rpc.CodeOf(err).HTTPStatus() == http.StatusServiceUnavailable {
-			e.header.Set("Retry-After", "1")
-			err = rpc.Errorf(rpc.Code(http.StatusLocked), "%v", err)
-		}
+		err = ConvertTemporaryError(w, r, err)
 	}()
 	e.header.Set("Tus-Resumable", "1.0.0")
 	e.header.Set("Tus-Version", "1.0.0")
@@ -130,6 +126,19 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 		e.header.Set("Location", adjustLocation(location, r, h.store.PublicAddress))
 	}
 	return e.writeResponse(w)
+}
+
+// ConvertTemporaryError gives the status 423 to a tus HEAD that can succeed later, and returns any other err unchanged.
+// After any other failure of a HEAD, tus-js-client abandons the upload and creates another.
+func ConvertTemporaryError(w http.ResponseWriter, r *http.Request, err error) error {
+	if err == nil || getMethod(r) != http.MethodHead || !HasPath(r.URL.Path) {
+		return err
+	}
+	if status := rpc.CodeOf(err).HTTPStatus(); status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
+		return err
+	}
+	w.Header().Set("Retry-After", "1")
+	return rpc.Errorf(rpc.Code(http.StatusLocked), "%v", err)
 }
 
 // getMethod returns the method that tusd applies.

@@ -149,7 +149,7 @@ func (c *connection) serveRequest() bool {
 	if err == nil {
 		c.server.config.Handler.ServeHTTP(&c.response, request)
 	} else {
-		c.server.config.WriteRefusal(&c.response, err)
+		c.server.config.WriteRefusal(&c.response, request, err)
 	}
 	isAnswered := !c.isHijacked && c.response.finish() == nil
 	c.endAccessRecord()

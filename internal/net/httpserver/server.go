@@ -48,7 +48,7 @@ type Config struct {
 	Admission  *admission.Controller
 	Prioritize func(*http.Request) admission.Priority
 	// WriteRefusal answers a request that is not admitted. The default is httpapi.WriteError.
-	WriteRefusal func(http.ResponseWriter, error)
+	WriteRefusal func(http.ResponseWriter, *http.Request, error)
 	// IgnoresUnknownExpectations serves a request whose Expect is not 100-continue. By default it gets 417.
 	IgnoresUnknownExpectations bool
 	// MaxHeaderBytes bounds the request line and headers. It must be at least 8 KiB.
@@ -80,7 +80,7 @@ type Server struct {
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
 	if config.WriteRefusal == nil {
-		config.WriteRefusal = httpapi.WriteError
+		config.WriteRefusal = func(w http.ResponseWriter, _ *http.Request, err error) { httpapi.WriteError(w, err) }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{

@@ -65,9 +65,22 @@ func (h *handler) callService(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, err)
 	case h.isRefusing.Load():
 		w.Header().Set("Connection", "close")
-		httpapi.WriteError(w, errShuttingDown)
+		h.writeRefusal(w, r, errShuttingDown)
 	default:
 		h.service.ServeHTTP(w, r)
+	}
+}
+
+// RefusalWriter is a Service that answers the requests which the node refuses, in an overload or a shutdown.
+type RefusalWriter interface {
+	WriteRefusal(http.ResponseWriter, *http.Request, error)
+}
+
+func (h *handler) writeRefusal(w http.ResponseWriter, r *http.Request, err error) {
+	if writer, isWriter := h.service.(RefusalWriter); isWriter {
+		writer.WriteRefusal(w, r, err)
+	} else {
+		httpapi.WriteError(w, err)
 	}
 }
 

@@ -158,7 +158,9 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) serve(ctx context.Context, listeners listenerSet, environment Environment, h *handler) error {
 	var endpoints []endpoint
-	server := httpserver.New(n.newServerConfig(h, environment.Admission))
+	config := n.newServerConfig(h, environment.Admission)
+	config.WriteRefusal = h.writeRefusal
+	server := httpserver.New(config)
 	for origin, listener := range listeners {
 		endpoints = append(endpoints, endpoint{server, listener, origin})
 	}

@@ -43,6 +43,7 @@ func (n *Node) openSecondaryEndpoint(h *handler, controller *admission.Controlle
 		api.ServeHTTP(w, r)
 	}), controller)
 	config.Prioritize = func(*http.Request) admission.Priority { return admission.PriorityDefault }
-	config.WriteRefusal, config.IgnoresUnknownExpectations = api.WriteRefusal, true
+	config.WriteRefusal = func(w http.ResponseWriter, _ *http.Request, err error) { api.WriteRefusal(w, err) }
+	config.IgnoresUnknownExpectations = true
 	return endpoint{httpserver.New(config), listener, admission.OriginCaller}, nil
 }
