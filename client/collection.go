@@ -112,12 +112,26 @@ func (c *Client) callAssign(ctx context.Context, request *protocol.AssignRequest
 	request.HasExactTtl, request.AvoidedVolumes = c.class.isTTLExact, c.failedVolumes.listVolumes()
 	response, err := protocol.Assign.CallAny(ctx, c.metadata, request)
 	if err == nil && request.HasExactTtl && !response.HasExactTtl {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "a file keeps its expiry only if every metadata node runs release 0.4.1")
+		if err := c.checkNoCollectionTTL(ctx, request.Collection); err != nil {
+			return nil, err
+		}
 	}
 	if err == nil && !response.HonorsClass && (request.Collection != "" || request.TtlSeconds != 0) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "collection and ttl need a cluster of release 0.4.0, after smalti admin finalize")
 	}
 	return response, err
+}
+
+// checkNoCollectionTTL fails if the collection has a ttl, which a metadata node of release 0.4.0 applies to every assign.
+func (c *Client) checkNoCollectionTTL(ctx context.Context, name string) error {
+	listed, err := protocol.ListCollections.CallAny(ctx, c.metadata, new(protocol.Empty))
+	for _, status := range listed.GetCollections() {
+		if status.Settings.GetName() == name && status.Settings.GetTtlSeconds() != 0 {
+			return rpc.Errorf(rpc.InvalidArgument, "collection %q has a ttl, so a file keeps its expiry only if every metadata node runs release 0.4.1",
+				collection.FormatName(name))
+		}
+	}
+	return err
 }
 
 // encodeID returns the id for a read or a delete.
