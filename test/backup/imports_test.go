@@ -221,3 +221,23 @@ func TestOnlyFilesWithAnIDCountTowardAMassDelete(t *testing.T) {
 	require.Len(t, counts, 1)
 	require.EqualValues(t, 1, counts[0].FileCount)
 }
+
+func TestDeletesCountIfThePreviousBackupHasNoMap(t *testing.T) {
+	t.Parallel()
+	s, objects, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), listNeedles(3)
+	session, err := importclient.New(s.store).Open(t.Context(), importedVolume, importclient.Options{Owner: "test"})
+	require.NoError(t, err)
+	for _, needle := range needles {
+		content := io.NewSectionReader(strings.NewReader("old"), 0, 3)
+		_, err = session.Save(t.Context(), needle.Key, needle.Cookie, importclient.Stamp{}, content, importclient.Attributes{}, nil)
+		require.NoError(t, err)
+	}
+	s.backUpTo(objects)
+	require.NoError(t, errors.Join(session.Commit(t.Context(), importclient.CommitOptions{Switch: true}), session.Close()))
+	for _, needle := range needles[:2] {
+		require.NoError(t, s.store.Delete(t.Context(), needle.String()))
+	}
+	counts := s.backUpTo(objects).Manifest.RecentDeletes
+	require.Len(t, counts, 1)
+	require.EqualValues(t, 2, counts[0].FileCount)
+}

@@ -3,6 +3,8 @@ package fencing
 import (
 	"math"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +79,30 @@ func TestBackupReportsAVolumeThatMayLackFiles(t *testing.T) {
 		c.declareLoss()
 		_, err := c.runBackup(capture.Config{Target: targettest.NewMemory(nil)})
 		require.ErrorContains(c.t, err, "absent disks may have further files")
+	})
+}
+
+func TestBackupWithALateOmissionConfirmsNothing(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids, objects := c.saveFiles(100), targettest.NewMemory(nil)
+		c.requireBackup(capture.Config{Target: objects})
+		for _, id := range ids {
+			c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		}
+		require.Contains(c.t, c.requireBackup(capture.Config{Target: objects}).ErasureRefusal, "a mass delete")
+
+		var hasStarted atomic.Bool
+		objects.CheckOperation = func(operation, name string) error {
+			if operation == "put" && strings.Contains(name, "/run-") && !hasStarted.Swap(true) {
+				c.powerOff(servers[2])
+				c.rebuildFromRunningServers()
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		}
+		manifest, err := c.runBackup(capture.Config{Target: objects, ConfirmsErasure: true})
+		require.ErrorContains(c.t, err, "may lack saved files")
+		require.Contains(c.t, manifest.ErasureRefusal, "a mass delete")
 	})
 }
 

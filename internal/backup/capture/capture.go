@@ -155,15 +155,24 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 	defer index.release(ctx)
 	run := b.newRun()
 	manifest, err = b.buildManifest(ctx, run, index)
-	if err == nil && isErasureSuspended(manifest) && b.erasesFiles(run) {
-		// The run has found the reason only after it had erased files. A second run keeps its copies, and none of its erasures.
+	for err == nil && b.needsAnotherRun(manifest, run) {
+		// The next run keeps the copies of this one, and none of its erasures and confirmed losses.
 		run.Id, run.ErasureTimeMs = drawRunID(), 0
+		if manifest.Omission != "" {
+			b.confirmed, run.IsConfirmed = nil, false
+		}
 		manifest, err = b.buildManifest(ctx, run, index)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return manifest, b.repository.Commit(ctx, manifest)
+}
+
+// needsAnotherRun reports whether run has erased or confirmed something before it found a reason not to.
+func (b *backup) needsAnotherRun(manifest *repository.Manifest, run *repository.Run) bool {
+	hasConfirmedWrongly := manifest.Omission != "" && len(b.confirmed) > 0
+	return hasConfirmedWrongly || isErasureSuspended(manifest) && b.erasesFiles(run)
 }
 
 func (b *backup) buildManifest(ctx context.Context, run *repository.Run, index *indexCopy) (*repository.Manifest, error) {

@@ -62,7 +62,7 @@ func (b *backup) copyRange(
 		}
 		return c.settleImports(ctx)
 	})
-	result := &repository.RangeResult{Range: b.Volumes}
+	result := &repository.RangeResult{Range: b.Volumes, HasOnlyOwnErasures: true}
 	for _, summary := range progress.volumes {
 		if !summary.IsDropped || summary.OldestDeletionMs != 0 {
 			result.Volumes = append(result.Volumes, summary)

@@ -56,6 +56,9 @@ func (b *backup) collectRanges(ctx context.Context, run *repository.Run, own *re
 			} else if first > nextID {
 				break
 			}
+			if err := b.checkErasures(result, run); err != nil {
+				return "", err
+			}
 			nextID = uint64(result.Range.Last) + 1
 		}
 		if nextID <= math.MaxUint32 {
@@ -67,6 +70,25 @@ func (b *backup) collectRanges(ctx context.Context, run *repository.Run, own *re
 		volumes = append(volumes, result.Volumes...)
 	}
 	return volumes, err
+}
+
+// checkErasures fails if a host of release 0.4.0 has erased the oldest deleted files of a volume, although run keeps them.
+func (b *backup) checkErasures(result *repository.RangeResult, run *repository.Run) error {
+	if result.HasOnlyOwnErasures {
+		return nil
+	}
+	oldestDeletionsMs := map[uint32]int64{}
+	for _, summary := range result.Volumes {
+		oldestDeletionsMs[summary.Volume] = summary.OldestDeletionMs
+	}
+	for _, previous := range b.previous.GetVolumes() {
+		mustKeep := result.Range.Contains(previous.GetRangeID()) && previous.OldestDeletionMs > run.ErasureTimeMs
+		if oldestMs := oldestDeletionsMs[previous.Volume]; mustKeep && (oldestMs == 0 || oldestMs > previous.OldestDeletionMs) {
+			return fmt.Errorf("the host whose --volumes start at %d would erase deleted files of volume %d that this backup must keep; "+
+				"upgrade it from release 0.4.0, and run the backup again", result.Range.First, previous.Volume)
+		}
+	}
+	return nil
 }
 
 // follow copies this host's range for each run of the generation, until one is committed.

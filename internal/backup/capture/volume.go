@@ -2,19 +2,23 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
@@ -167,19 +171,23 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (unexpired bitmap.Bitmap,
 	return unexpired, uint64(missing.Count())
 }
 
-// countDeletedFiles returns how many of keys count toward a mass delete. Those of an import volume need an id in the previous backup,
-// since an importer also deletes its earlier maps, and the files that it has not published.
+// countDeletedFiles returns how many of keys count toward a mass delete. Those of an import volume need an id in the map of the previous backup,
+// or else in that of the cluster, since an importer also deletes its earlier maps, and the files that it has not published.
 func (v *volumeCopy) countDeletedFiles(ctx context.Context, keys bitmap.Bitmap) (fileCount uint64, _ error) {
 	source := v.record.Description.Import.GetSource()
 	if source == 0 || keys.Count() == 0 {
 		return uint64(keys.Count()), nil
 	}
 	var entries []needlemap.Entry
+	var isFound bool
 	state, err := v.repository.ReadImportState(ctx, v.progress.previousParts[source])
 	if err == nil {
-		entries, _, err = v.repository.ReadMap(ctx, v.backup.previous, state)
+		entries, isFound, err = v.repository.ReadMap(ctx, v.backup.previous, state)
 	}
-	if errors.Is(err, repository.ErrDamaged) {
+	if err == nil && !isFound {
+		entries, err = v.readCurrentMap(ctx)
+	}
+	if errors.Is(err, repository.ErrDamaged) || errors.Is(err, client.ErrNotFound) {
 		return uint64(keys.Count()), nil
 	}
 	for _, entry := range entries {
@@ -188,6 +196,31 @@ func (v *volumeCopy) countDeletedFiles(ctx context.Context, keys bitmap.Bitmap) 
 		}
 	}
 	return fileCount, err
+}
+
+// readCurrentMap returns nil if the import has published no map. It fails with client.ErrNotFound if the cluster no longer has the map.
+func (v *volumeCopy) readCurrentMap(ctx context.Context) ([]needlemap.Entry, error) {
+	if v.export.Description == nil {
+		return nil, client.ErrNotFound
+	} else if v.export.Description.Import.GetMapFile() == 0 {
+		return nil, nil
+	}
+	volume, key := protocol.UnpackFile(v.export.Description.Import.MapFile)
+	export, err := clusterclient.Call(ctx, v.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: volume})
+	if err != nil || export.Description == nil {
+		return nil, cmp.Or(err, client.ErrNotFound)
+	}
+	file, err := v.openFile(ctx, fileid.NewSigner(volume, export.Description.Secret).Sign(key, 1))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	entries, _, err := needlemap.Decode(encoded)
+	return entries, err
 }
 
 // isDropADelete reports whether the cluster has dropped the volume since all its files were deleted, and not for a waiver.

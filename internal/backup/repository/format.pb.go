@@ -1156,11 +1156,13 @@ func (x *PendingSegment) GetSegment() *Segment {
 
 // RangeResult is the part of a Run that one host has completed.
 type RangeResult struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Range         *protocol.VolumeIDRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	Volumes       []*VolumeSummary        `protobuf:"bytes,2,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Range   *protocol.VolumeIDRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Volumes []*VolumeSummary        `protobuf:"bytes,2,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The volumes have only the erasures of this run. Release 0.4.0, which does not set it, also keeps those of the generation's earlier runs.
+	HasOnlyOwnErasures bool `protobuf:"varint,3,opt,name=has_only_own_erasures,json=hasOnlyOwnErasures,proto3" json:"has_only_own_erasures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RangeResult) Reset() {
@@ -1205,6 +1207,13 @@ func (x *RangeResult) GetVolumes() []*VolumeSummary {
 		return x.Volumes
 	}
 	return nil
+}
+
+func (x *RangeResult) GetHasOnlyOwnErasures() bool {
+	if x != nil {
+		return x.HasOnlyOwnErasures
+	}
+	return false
 }
 
 var File_internal_backup_repository_format_proto protoreflect.FileDescriptor
@@ -1321,10 +1330,11 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x0ePendingSegment\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x120\n" +
-	"\asegment\x18\x03 \x01(\v2\x16.smalti.backup.SegmentR\asegment\"{\n" +
+	"\asegment\x18\x03 \x01(\v2\x16.smalti.backup.SegmentR\asegment\"\xae\x01\n" +
 	"\vRangeResult\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.smalti.protocol.VolumeIDRangeR\x05range\x126\n" +
-	"\avolumes\x18\x02 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumesB:Z8github.com/mosaic-lens/smalti/internal/backup/repositoryb\x06proto3"
+	"\avolumes\x18\x02 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x121\n" +
+	"\x15has_only_own_erasures\x18\x03 \x01(\bR\x12hasOnlyOwnErasuresB:Z8github.com/mosaic-lens/smalti/internal/backup/repositoryb\x06proto3"
 
 var (
 	file_internal_backup_repository_format_proto_rawDescOnce sync.Once
