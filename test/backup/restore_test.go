@@ -93,6 +93,49 @@ func TestDamagedIndexCostsOnlyTheNamesOfItsBackup(t *testing.T) {
 	restored.connectToS3(restored).requireObjects(saved)
 }
 
+func TestEarlierIndexRestoresNoOutdatedBucketSettings(t *testing.T) {
+	t.Parallel()
+	s, objects, saved := startSite(t, cluster.Options{HasIndex: true}), targettest.NewMemory(nil), savedObjects{}
+	s3 := s.connectToS3(s)
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s3.putObject(saved, "/photos/cat.jpg", 1000)
+	const rule = "<Rule><Status>Enabled</Status><Filter><Prefix>tmp/</Prefix></Filter><Expiration><Days>1</Days></Expiration></Rule>"
+	s3.requireStatus(http.StatusOK, http.MethodPut, "/photos?lifecycle=", []byte("<LifecycleConfiguration>"+rule+"</LifecycleConfiguration>"))
+	s.RunCommand("admin", "bucket", "set", "photos", "--public")
+	s.backUpTo(objects)
+	s3.requireStatus(http.StatusNoContent, http.MethodDelete, "/photos?lifecycle=", nil)
+	source := s.backUpTo(objects)
+	failReads(objects, "data/0000000002/0000000000/")
+
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, true))
+	s3 = restored.connectToS3(restored)
+	s3.requireObjects(saved)
+	response, err := http.Get(s3.Endpoint + "/photos/cat.jpg")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusForbidden, response.StatusCode)
+	s3.requireStatus(http.StatusNotFound, http.MethodGet, "/photos?lifecycle=", nil)
+}
+
+func TestOnlyNamedAccessKeysAreRestored(t *testing.T) {
+	t.Parallel()
+	s, directory := startSite(t, cluster.Options{HasIndex: true}), t.TempDir()
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s.runCommand(0, "backup", directory)
+	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
+	_, report := restored.runCommand(0, "restore", directory, "--accept-loss")
+	restored.connectToS3(s).requireStatus(http.StatusForbidden, http.MethodGet, "/photos", nil)
+	require.Contains(t, report, s.S3AccessKey)
+
+	restored.requireFailure(2, `no access key "typo"`, "restore", directory, "--accept-loss", "--access-keys=typo")
+	restored.runCommand(0, "restore", directory, "--accept-loss", "--access-keys", s.S3AccessKey)
+	require.Eventually(t, func() bool {
+		response, err := restored.connectToS3(s).SendRequest(t.Context(), http.MethodGet, "/photos", nil)
+		return err == nil && response.Status == http.StatusOK
+	}, waitTimeout, 10*time.Millisecond)
+}
+
 func TestExcludedIDOfAnUnreadableVolumeCostsOnlyThatVolume(t *testing.T) {
 	t.Parallel()
 	s, objects := startSite(t, cluster.Options{}), targettest.NewMemory(nil)

@@ -228,7 +228,7 @@ func (s *site) useS3AndTus() {
 }
 
 func (s *site) restoreSite() {
-	restored := restoreBackup(s.t, s.Cluster)
+	restored := restoreBackup(s.t, s.Cluster, s.accessKey)
 	s.requireOldFiles(restored)
 	restored.requirePrivateFile(s.privateID, generateContent(privateSize))
 	restored.openBucket(s.accessKey).requireObject("cat.jpg", generateContent(objectSize))

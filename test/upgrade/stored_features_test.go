@@ -49,12 +49,13 @@ func backUpCluster(t *testing.T, c *cluster.Cluster) {
 	c.RunCommand(append([]string{"backup"}, arguments...)...)
 }
 
-// restoreBackup verifies the backup of source, and restores it in a new cluster.
-func restoreBackup(t *testing.T, source *cluster.Cluster) gateway {
+// restoreBackup verifies the backup of source, and restores it in a new cluster. accessKey is as for openBucket.
+func restoreBackup(t *testing.T, source *cluster.Cluster, accessKey string) gateway {
 	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3, DiskSize: "16GiB", HasIndex: true, ExtraArguments: []string{"--first-volume-id=16777216"}})
 	c.RunCommand(append([]string{"backup", "verify"}, getBackupArguments(source)...)...)
-	c.RunCommand(append([]string{"restore", "--accept-loss"}, getBackupArguments(source)...)...)
-	return getGateway(t, c)
+	restored := getGateway(t, c)
+	c.RunCommand(append([]string{"restore", "--accept-loss", "--access-keys", restored.openBucket(accessKey).client.AccessKey}, getBackupArguments(source)...)...)
+	return restored
 }
 
 // restartWithEnvironment replaces the variables of nodes.
@@ -116,7 +117,7 @@ func (f storedFeatures) requireAll(t *testing.T, c *cluster.Cluster) {
 	require.NoError(t, err)
 	require.Greater(t, expiryTime.Year(), 2100, "the archive's tus upload would expire")
 	g.finishResumableUpload(f.ResumableUploadPath, generateContent(resumableSize))
-	f.requireCollectionsAndObjects(restoreBackup(t, c))
+	f.requireCollectionsAndObjects(restoreBackup(t, c, f.AccessKey))
 }
 
 // requireTokens leaves the cluster with credentials.

@@ -85,6 +85,11 @@ func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, visit f
 		}
 		pending, pendingBytes := new(schema.LoadRows), 0
 		err = names.ExportRows(reader, isSelected, func(row *schema.Row) (err error) {
+			if s.OmitsBucketSettings {
+				if row, err = names.RemoveBucketSettings(row); row == nil || err != nil {
+					return err
+				}
+			}
 			if pendingBytes > 0 && pendingBytes+row.SizeVT() > loadBytes {
 				err = visit(pending)
 				pending, pendingBytes = new(schema.LoadRows), 0
@@ -127,13 +132,24 @@ func (l *Load) Finish(ctx context.Context, snapshot *Snapshot, isSelected func(*
 	return err
 }
 
-// CreateAccessKeys creates those access keys of saved whose ids the index lacks.
-func (i *Index) CreateAccessKeys(ctx context.Context, saved *repository.IndexBackup) error {
+// DecodeAccessKeys returns the access keys of saved, which may be nil.
+func DecodeAccessKeys(saved *repository.IndexBackup) (keys []*schema.AccessKey, _ error) {
 	for _, encoded := range saved.GetAccessKeys() {
 		key := new(schema.AccessKey)
 		if err := key.UnmarshalVT(encoded); err != nil {
-			return err
+			return nil, err
 		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// CreateAccessKeys creates those keys whose ids the index lacks. The receiver may be nil.
+func (i *Index) CreateAccessKeys(ctx context.Context, keys []*schema.AccessKey) error {
+	if i == nil && len(keys) > 0 {
+		return errors.New("the cluster needs a name index for access keys")
+	}
+	for _, key := range keys {
 		if _, err := i.apply(ctx, &schema.Operation{Kind: &schema.Operation_CreateAccessKey{CreateAccessKey: key}}, schema.Status_ALREADY_EXISTS); err != nil {
 			return fmt.Errorf("create the access key %q: %w", key.Id, err)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
 const maxConcurrentRecords = 32
@@ -40,6 +41,8 @@ type Config struct {
 	Volumes *protocol.VolumeIDRange
 	// ExcludedIDs are restored as deleted.
 	ExcludedIDs []fileid.ID
+	// AccessKeys are the only S3 access keys that are restored, since the source may have revoked any after the backup.
+	AccessKeys []*schema.AccessKey
 	// SkipsDamage gives up the files that the backup cannot supply, or whose volume takes no more.
 	SkipsDamage bool
 	// OnSkip reports what SkipsDamage gives up. Calls are concurrent.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		err := r.excludeAfterFinish(ctx)
+		err := errors.Join(r.excludeAfterFinish(ctx), r.createKeysAfterFinish(ctx))
 		return err == nil, err
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -107,6 +110,18 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, err
 	}
 	return r.finish(ctx, index)
+}
+
+func (r *restore) createKeysAfterFinish(ctx context.Context) error {
+	if len(r.AccessKeys) == 0 {
+		return nil
+	}
+	index, err := indexcopy.Connect(ctx, r.Cluster)
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	return index.CreateAccessKeys(ctx, r.AccessKeys)
 }
 
 // excludeAfterFinish deletes the excluded files of a finished restore. It fails if some are not known and may be served.
@@ -156,17 +171,15 @@ func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescriptio
 			return nil, err
 		}
 	}
+	if err := index.CreateAccessKeys(ctx, r.AccessKeys); err != nil {
+		return nil, err
+	}
 	if cluster.RestoreId == r.Manifest.RunId {
 		return load, nil
 	}
 	for _, settings := range r.Manifest.Cluster.GetCollections() {
 		if err := r.configureCollection(ctx, cluster, settings); err != nil {
 			return nil, fmt.Errorf("restore the collection %q: %w", settings.Name, err)
-		}
-	}
-	if index != nil {
-		if err := index.CreateAccessKeys(ctx, r.Manifest.Index); err != nil {
-			return nil, err
 		}
 	}
 	return load, r.changeRestore(ctx, &protocol.ChangeRestoreRequest{Action: protocol.ChangeRestoreRequest_BEGIN, ImportSettings: r.Manifest.Cluster.GetImportSettings()})

@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/restore"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -22,6 +25,7 @@ type RestoreCommand struct {
 	Source       string   `arg:"" help:"A directory or s3://BUCKET/PREFIX."`
 	AcceptLoss   bool     `env:"-" group:"Whole cluster" help:"Accept that the uploads and deletes after the start of the last backup are undone."`
 	Exclude      string   `env:"-" group:"Whole cluster" type:"rawpath" placeholder:"FILE" help:"Ids that stay deleted, one on each line, or - for standard input."`
+	AccessKeys   []string `env:"-" group:"Whole cluster" placeholder:"ID" help:"Restore these S3 access keys. Name only keys that were not revoked since the backup."`
 	SkipDamaged  bool     `env:"-" group:"Whole cluster" help:"Finish without the files that cannot be restored. They then get 404."`
 	DeletedSince string   `env:"-" group:"Deleted files" placeholder:"TIME" help:"Save the files that were deleted since then under new ids, such as 2027-01-09T12:00:00Z or 3h."`
 	IDs          string   `name:"ids" env:"-" group:"Deleted files" type:"rawpath" placeholder:"FILE" help:"Select these ids, one on each line, or - for standard input."`
@@ -48,8 +52,8 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	switch {
 	case c.DeletedSince == "" && (hasSelector || c.Prefix != ""):
 		return MarkUsageError(errors.New("--ids, --collection, --bucket and --prefix need --deleted-since"))
-	case c.DeletedSince != "" && (c.Exclude != "" || c.SkipDamaged || c.Volumes != nil):
-		return MarkUsageError(errors.New("--exclude, --skip-damaged and --volumes do not apply to --deleted-since"))
+	case c.DeletedSince != "" && (c.Exclude != "" || len(c.AccessKeys) > 0 || c.SkipDamaged || c.Volumes != nil):
+		return MarkUsageError(errors.New("--exclude, --access-keys, --skip-damaged and --volumes do not apply to --deleted-since"))
 	case c.DeletedSince != "" && !hasSelector, c.Prefix != "" && len(c.Bucket) == 0:
 		return MarkUsageError(errors.New("--deleted-since needs --ids, --collection or --bucket, and --prefix needs --bucket"))
 	}
@@ -102,12 +106,16 @@ func readIDList(path string) (ids []fileid.ID, err error) {
 func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Source, cluster *client.Client, excludedIDs []fileid.ID) error {
 	loss := fmt.Sprintf("backup %d began at %s: later uploads may be lost, and files that were deleted later return unless --exclude lists them",
 		source.Manifest.Generation, source.Manifest.GetStartTime().Format(time.RFC3339))
+	accessKeys, err := c.selectAccessKeys(source)
+	if err != nil {
+		return err
+	}
 	if !c.AcceptLoss {
 		return MarkUsageError(fmt.Errorf("%s; pass --accept-loss to restore it into a cluster with --first-volume-id %d", loss, uint64(source.Manifest.VolumeCeiling)+1))
 	}
 	fmt.Fprintf(os.Stderr, "Restoring. The %s.\n", loss)
 	isFinished, err := restore.Run(ctx, restore.Config{
-		Source: source, Cluster: cluster, Volumes: c.getRange(), ExcludedIDs: excludedIDs, SkipsDamage: c.SkipDamaged,
+		Source: source, Cluster: cluster, Volumes: c.getRange(), ExcludedIDs: excludedIDs, AccessKeys: accessKeys, SkipsDamage: c.SkipDamaged,
 		OnSkip: func(volume uint32, cause error) {
 			fmt.Fprintf(os.Stderr, "Skipped files of volume %d: %v\n", volume, cause)
 		},
@@ -123,6 +131,27 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 		fmt.Fprintln(os.Stderr, "These volumes are restored. The host that restores the last ones finishes the restore.")
 	}
 	return c.printSummary(source.Manifest, source.Counters, "Restored")
+}
+
+// selectAccessKeys returns the keys of the backup that --access-keys names, and prints the others.
+func (c *RestoreCommand) selectAccessKeys(source restore.Source) (selected []*schema.AccessKey, _ error) {
+	keys, err := indexcopy.DecodeAccessKeys(source.Manifest.Index)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		if slices.Contains(c.AccessKeys, key.Id) {
+			selected = append(selected, key)
+		} else {
+			fmt.Fprintf(os.Stderr, "Omitted: the S3 access key %s (%q). Unless it was revoked, name it in --access-keys.\n", key.Id, key.Description)
+		}
+	}
+	for _, id := range c.AccessKeys {
+		if !slices.ContainsFunc(selected, func(key *schema.AccessKey) bool { return key.Id == id }) {
+			return nil, MarkUsageError(fmt.Errorf("--access-keys: the backup has no access key %q", id))
+		}
+	}
+	return selected, nil
 }
 
 // parsePastTime parses a time with its zone, or a duration before now.

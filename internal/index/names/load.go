@@ -108,6 +108,22 @@ func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*
 	return s.err
 }
 
+// RemoveBucketSettings returns a row of ExportRows as it is for a private bucket without a configuration, or nil if that has no such row.
+func RemoveBucketSettings(row *schema.Row) (_ *schema.Row, err error) {
+	switch row.Key[0] {
+	case bucketConfigTable:
+		return nil, nil
+	case bucketTable:
+		bucket := new(schema.Bucket)
+		if err := bucket.UnmarshalVT(row.Value); err != nil {
+			return nil, err
+		}
+		bucket.IsPublic, row = false, &schema.Row{Key: row.Key}
+		row.Value, err = bucket.MarshalVT()
+	}
+	return row, err
+}
+
 // isLoadable reports whether ExportRows can return row.
 func isLoadable(row *schema.Row) bool {
 	if len(row.GetKey()) == 0 || !isValidKey(row.Key) {
