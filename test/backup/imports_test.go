@@ -175,7 +175,8 @@ func TestStatusReportsTheSkippedMapOfAFinishedImport(t *testing.T) {
 	})
 	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
 	restored.requireNeedles(client.ErrNotFound, listNeedles(1)...)
-	restored.RunCommand("ls")
+	// The replicas of a volume that got no upload confirm it only with their next report.
+	cluster.WaitUntil(t, waitTimeout, "the listing is complete", func() bool { return restored.NewCommand("ls").Run() == nil })
 }
 
 func TestTruncatedImportedIDIsRefused(t *testing.T) {
