@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -43,11 +42,9 @@ var _ = register(&invariants, invariant{name: "Objects", checkAfterConvergence: 
 
 // objectPrefix is a few names that one listing covers, and the calls that concern them.
 type objectPrefix struct {
-	text      string
-	calls     []objectCall
-	lastETags objectETags
-	// md5ETags has the ETag of a copy, by that of each multipart object.
-	md5ETags     map[string]string
+	text         string
+	calls        []objectCall
+	lastETags    objectETags
 	requestCount int
 	// undecidedCount has the requests without a definite answer so far.
 	undecidedCount int
@@ -65,8 +62,6 @@ const (
 	putCall objectCallKind = iota
 	getCall
 	listCall
-	// selfCopyCall keeps the content, and replaces a multipart ETag by the MD5.
-	selfCopyCall
 )
 
 type objectCall struct {
@@ -82,7 +77,7 @@ func (s *simulation) selectPrefix() *objectPrefix {
 	index := s.index
 	if last := len(index.prefixes) - 1; last < 0 || index.prefixes[last].requestCount >= maxRequestsPerPrefix || index.prefixes[last].undecidedCount >= maxUndecidedPerPrefix {
 		index.prefixCount++
-		index.prefixes = append(index.prefixes, &objectPrefix{text: fmt.Sprintf("p%d-", index.prefixCount), lastETags: objectETags{`"0"`, `"0"`}, md5ETags: map[string]string{}})
+		index.prefixes = append(index.prefixes, &objectPrefix{text: fmt.Sprintf("p%d-", index.prefixCount), lastETags: objectETags{`"0"`, `"0"`}})
 	}
 	p := index.prefixes[len(index.prefixes)-1]
 	p.requestCount++
@@ -97,7 +92,7 @@ func (p *objectPrefix) recordCall(call objectCall) bool {
 	if !call.reply.isIndefinite() {
 		p.undecidedCount--
 	}
-	if !call.reply.isRefused() && (call.kind == putCall || call.kind == selfCopyCall || !call.reply.isIndefinite()) {
+	if !call.reply.isRefused() && (call.kind == putCall || !call.reply.isIndefinite()) {
 		p.calls = append(p.calls, call)
 	}
 	if call.reply.isSuccess() && call.eTag != "" {
@@ -120,9 +115,7 @@ func (p *objectPrefix) checkHistory() error {
 	}
 	model := porcupine.Model{
 		Init: func() any { return objectETags{} },
-		Step: func(state, input, _ any) (bool, any) {
-			return input.(objectCall).applyTo(state.(objectETags), p.md5ETags)
-		},
+		Step: func(state, input, _ any) (bool, any) { return input.(objectCall).applyTo(state.(objectETags)) },
 	}
 	if !porcupine.CheckOperations(model, history) {
 		return fmt.Errorf("these calls are not linearizable:\n%s", strings.Join(lines, ""))
@@ -131,15 +124,11 @@ func (p *objectPrefix) checkHistory() error {
 }
 
 // applyTo reports whether the reply is right in state, and returns the next state.
-func (c objectCall) applyTo(state objectETags, md5ETags map[string]string) (bool, objectETags) {
+func (c objectCall) applyTo(state objectETags) (bool, objectETags) {
 	current, expected := state[c.nameIndex], c.condition.Get("If-Match")
 	switch {
 	case c.kind == listCall:
 		return c.reply.isSuccess() && c.listedETags == state, state
-	case c.kind == selfCopyCall:
-		copied := cmp.Or(md5ETags[current], current)
-		state[c.nameIndex] = copied
-		return c.reply.isIndefinite() || c.eTag == copied && (current != "" || c.reply.status == http.StatusNotFound), state
 	case c.kind == getCall:
 		return c.eTag == current && (current != "" || c.reply.status == http.StatusNotFound), state
 	case expected != "" && current == "":
