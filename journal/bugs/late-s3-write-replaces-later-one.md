@@ -16,8 +16,9 @@ Meanwhile the index refuses the batches of gateways of 0.4.0 that would move tha
 
 **Rejected.** A deadline in log time bounds the delay, but a client's retry arrives sooner than any deadline. The object's version is lost with a delete. To acknowledge an overtaken write without storing it is wrong after a conditional write.
 
-**What remains impossible.** A gateway cannot tell a waiting client from one whose close has not reached it: behind a partition, or behind a proxy that keeps the request. S3 requests have no id or sequence, and their date has a resolution of 1 s on the client's clock.
-Such a request is accepted for 15 minutes after its signature, or until its presigned URL expires, and can take effect after a later one. A conditional write is safe there too.
+**What remains.** A gateway does not tell a waiting client from one whose close has not reached it: behind a partition, or behind a proxy that keeps the request. A request's date has a resolution of 1 s on the client's clock.
+Such a request is accepted for 15 minutes after its signature, or until its presigned URL expires, and can take effect after a later one. So can a conditional write whose condition holds again, as `If-None-Match: *` does after a delete.
+Two checks are not built. An interim response, whose TCP acknowledgment the gateway awaits, would reveal a partition, though not such a proxy. The `amz-sdk-invocation-id` of AWS SDKs would reveal a request that follows its own retry.
 A batch that has left its gateway lives until that gateway's next one, or until its lease expires.
 
 **Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne` in `test/s3`.
