@@ -51,7 +51,7 @@ type InitCommand struct {
 
 // Help returns the details for --help.
 func (*InitCommand) Help() string {
-	return `Copy DIR/hosts/HOST to /etc/smalti on each host. Run the command again to add hosts or renew certificates and tokens: it keeps the cluster id, the certificate authority, the token keys and existing TOML files.
+	return `Copy DIR/hosts/HOST to /etc/smalti on each host. Run the command again to add hosts or renew certificates and tokens: it keeps the cluster id, the certificate authority, the token keys and existing TOML files. Without --index, a new metadata node gets the list of the existing index nodes.
 
 Examples:
 
@@ -90,6 +90,10 @@ func (c *InitCommand) Run() error {
 	if err := errors.Join(c.checkMemberCount("metadata", len(metadata)), c.checkMemberCount("index", len(c.Index))); err != nil {
 		return err
 	}
+	indexAddresses, err := c.resolveIndexAddresses()
+	if err != nil {
+		return err
+	}
 	clusterID, ca, err := c.loadOrCreateCluster()
 	if err != nil {
 		return err
@@ -114,7 +118,7 @@ func (c *InitCommand) Run() error {
 			CAFile:  caFile, CertFile: certFile, KeyFile: keyFile, TokenKeyFile: tokenKeyFile,
 		}
 		if node.role != "volume" {
-			file.Index = c.Index
+			file.Index = indexAddresses
 		}
 		if node.role == "index" {
 			file.SecretKeyFile = secretKeyFile

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 
+	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -47,4 +48,32 @@ func (k *SecretKey) decryptSecret(key *schema.AccessKey) error {
 	}
 	key.Secret = string(secret)
 	return nil
+}
+
+// maxUndecryptableKeyCount bounds the ids in a status.
+const maxUndecryptableKeyCount = 3
+
+// listUndecryptableKeys returns the ids of the first access keys in reader that were created with another key than k.
+func (k *SecretKey) listUndecryptableKeys(reader names.Reader) (ids []string, err error) {
+	for marker, isTruncated := []byte(nil), true; isTruncated; {
+		page, err := names.RunQuery(reader, &schema.Query{Kind: &schema.Query_ListAccessKeys{
+			ListAccessKeys: &schema.ListAccessKeys{Marker: marker, Limit: schema.MaxItemCount},
+		}})
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range page.AccessKeys { // A listing omits the secrets.
+			result, err := names.RunQuery(reader, &schema.Query{Kind: &schema.Query_GetAccessKey{GetAccessKey: &schema.GetAccessKey{Id: listed.Id}}})
+			if err != nil {
+				return nil, err
+			}
+			if len(result.AccessKeys) > 0 && k.decryptSecret(result.AccessKeys[0]) != nil {
+				if ids = append(ids, listed.Id); len(ids) == maxUndecryptableKeyCount {
+					return ids, nil
+				}
+			}
+		}
+		marker, isTruncated = page.NextMarker, page.IsTruncated
+	}
+	return ids, nil
 }

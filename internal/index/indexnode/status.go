@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -46,6 +47,11 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 	status.IsIntact, status.Problem, status.DigestSamples = logStatus.Intact, logStatus.Problem, r.digests.listSamples()
 	_, status.AppliedSequence = r.progress.getSequences()
 	status.FirstJournalSequence, _ = r.journal.GetRange()
+	for _, member := range logStatus.Members {
+		if !member.Reachable && member.Index != n.config.NodeIndex {
+			status.SilentPeers = append(status.SilentPeers, uint32(member.Index))
+		}
+	}
 	r.archiveStatus.fillStatus(status)
 	status.GarbageLagMs = r.garbageLagMs.Load()
 	return status
@@ -56,7 +62,11 @@ func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest)
 	if request.ReadinessTimeoutMs > 0 {
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(request.ReadinessTimeoutMs)*time.Millisecond)
 		defer cancel()
-		if err := n.CheckReady(ctx); err != nil {
+		err := n.CheckReady(ctx)
+		if r := n.replica.Load(); err == nil && r != nil {
+			status.UndecryptableAccessKeys, err = pebblestore.Read(r.store, n.config.SecretKey.listUndecryptableKeys)
+		}
+		if err != nil {
 			status.NotReady = err.Error()
 		}
 	}

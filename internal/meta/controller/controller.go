@@ -63,6 +63,8 @@ type Config struct {
 	IsReachabilityKnown func(server uint32) bool
 	// IsIsolated, unless nil, is as in protocol.ServerStatus.
 	IsIsolated func(server uint32) bool
+	// PingPeers, unless nil, calls that procedure of the volume server at address.
+	PingPeers func(ctx context.Context, address string, peers []string) (silentPeers []string, err error)
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
 	IsAwaitedAsWitness func(server uint32) bool
 	// IsHistoryConfirmed, unless nil, is false from a restart of a majority until the log has its record.

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -53,54 +52,6 @@ func (c *Controller) describeSelection(ids []uint32) *protocol.SelectedServers {
 		selected.Addresses = append(selected.Addresses, c.getAddress(id))
 	}
 	return selected
-}
-
-func (c *Controller) checkStop(ctx context.Context, selector *protocol.ServerSelector) (*protocol.SelectedServers, error) {
-	ids, err := c.selectServers(ctx, selector)
-	if err != nil {
-		return nil, err
-	}
-	return c.describeSelection(ids), c.checkAbsence(ids)
-}
-
-// checkAbsence fails if, without the servers of ids, one of their volumes would have fewer than a quorum of
-// verified copies of a file or no spare shard, or no volume would take uploads. Servers in maintenance may stop at any time, and
-// isolated ones cannot replicate, so both count as absent.
-func (c *Controller) checkAbsence(ids []uint32) error {
-	assessor, isSelected := c.newReplicaAssessor(), map[uint32]bool{}
-	for _, id := range ids {
-		isSelected[id] = true
-	}
-	for id, disk := range assessor.disks {
-		if isSelected[disk.server.ID] || disk.server.IsInMaintenance() || c.isIsolated(disk.server.ID) || !c.config.IsReachabilityKnown(disk.server.ID) {
-			disk.isAvailable = false
-			assessor.disks[id] = disk
-		}
-	}
-	var endangered []uint32
-	takesUploads := false
-	for _, volume := range c.state.ListVolumes(0, math.MaxInt) {
-		isAffected := slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool { return isSelected[replica.Server] })
-		isAffected = isAffected || volume.Stripe != nil &&
-			slices.ContainsFunc(volume.Stripe.Group.Members, func(member metadata.ShardMember) bool { return isSelected[member.Server] })
-		hasQuorum := volume.ReplicaSet().HasVoterMajority(func(index int) bool { return assessor.isAvailable(volume, volume.Replicas[index]) })
-		takesUploads = takesUploads || volume.State == metadata.Writable && hasQuorum
-		if !isAffected {
-			continue
-		}
-		if status, found := c.state.GetVolumeStatus(volume.ID); found && status.LiveCount > 0 &&
-			(!hasQuorum || !replicaset.HasCopyQuorum(assessor.countVerifiedCopies(status)) || !assessor.hasSpareShard(status)) {
-			endangered = append(endangered, volume.ID)
-		}
-	}
-	switch {
-	case len(endangered) > 0:
-		return rpc.Errorf(rpc.Conflict, "volumes that would have no spare shard or fewer than two verified copies, not counting servers in maintenance: %d, such as %v; see smalti admin volumes %d",
-			len(endangered), endangered[:min(len(endangered), 5)], endangered[0])
-	case !takesUploads && !c.IsOutOfSpace():
-		return rpc.Errorf(rpc.Conflict, "no writable volume would have two available replicas outside maintenance")
-	}
-	return nil
 }
 
 func (c *Controller) isIsolated(server uint32) bool {

@@ -70,17 +70,6 @@ func (a *replicaAssessor) assessReplica(status metadata.VolumeStatus, replicaInd
 	return condition
 }
 
-// countVerifiedCopies returns the number of available, verified copies of the file that has the fewest.
-func (a *replicaAssessor) countVerifiedCopies(status metadata.VolumeStatus) int {
-	var copies copySet
-	for index := range status.Replicas {
-		if condition := a.assessReplica(status, index); condition.isVerifiedCopy() {
-			copies = append(copies, condition.missed)
-		}
-	}
-	return copies.countCopies()
-}
-
 // isVerifiedCopy reports whether the replica can serve every live file but those of missed.
 func (c *replicaCondition) isVerifiedCopy() bool {
 	return c.isAvailable && c.isVerified && c.reportedCount == 0

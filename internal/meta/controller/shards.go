@@ -35,18 +35,24 @@ func (a *replicaAssessor) listMembers(group *metadata.Group) []memberView {
 	return a.members[group]
 }
 
-// assessStripe counts a shard once, whether its member or a learner has it. The verifier has read
+// assessShard counts a shard once, whether its member or a learner has it. The verifier has read
 // the shards of a stripe that was activated after a report, so that counts for those too.
-func (a *replicaAssessor) assessStripe(volume *metadata.Volume) (condition stripeCondition) {
+func (a *replicaAssessor) assessShard(volume *metadata.Volume, index int) (isPresent, isVerified bool) {
 	group := volume.Stripe.Group
 	views := a.listMembers(group)
-	for index, view := range views[:group.Code.ShardCount()] {
-		isPresent := view.isAvailable && !view.MayLackShard(volume.ID)
-		isVerified := isPresent && view.IsKnown(0)
-		for learnerIndex := group.Code.ShardCount(); learnerIndex < len(views) && !isVerified; learnerIndex++ {
-			isVerified = group.Members[learnerIndex].Index == uint32(index) && views[learnerIndex].isAvailable && views[learnerIndex].HasShard(volume)
-		}
-		if isPresent || isVerified {
+	isPresent = views[index].isAvailable && !views[index].MayLackShard(volume.ID)
+	isVerified = isPresent && views[index].IsKnown(0)
+	for learnerIndex := group.Code.ShardCount(); learnerIndex < len(views) && !isVerified; learnerIndex++ {
+		isVerified = group.Members[learnerIndex].Index == uint32(index) && views[learnerIndex].isAvailable && views[learnerIndex].HasShard(volume)
+	}
+	return isPresent || isVerified, isVerified
+}
+
+func (a *replicaAssessor) assessStripe(volume *metadata.Volume) (condition stripeCondition) {
+	group := volume.Stripe.Group
+	for index, view := range a.listMembers(group)[:group.Code.ShardCount()] {
+		isPresent, isVerified := a.assessShard(volume, index)
+		if isPresent {
 			condition.presentCount++
 		}
 		if isVerified {
@@ -58,7 +64,7 @@ func (a *replicaAssessor) assessStripe(volume *metadata.Volume) (condition strip
 	return condition
 }
 
-// countFullCopies is countVerifiedCopies without the index replicas.
+// countFullCopies returns the number of available, verified full replicas of the file that has the fewest.
 func (a *replicaAssessor) countFullCopies(status metadata.VolumeStatus) int {
 	var copies copySet
 	for index, replica := range status.Replicas {
@@ -77,11 +83,6 @@ func (a *replicaAssessor) countTolerableFailures(status metadata.VolumeStatus, s
 	return replicaset.CountTolerableFailures(a.countFullCopies(status), shardCount-status.Stripe.Group.Code.DataCount)
 }
 
-// hasSpareShard reports whether the content of a volume outlasts one more failure. It is true of a volume without a stripe.
-func (a *replicaAssessor) hasSpareShard(status metadata.VolumeStatus) bool {
-	return status.Stripe == nil || a.countTolerableFailures(status, a.assessStripe(status.Volume).verifiedCount) > 0
-}
-
 // addStripe adds a volume with an active stripe to the sums about encoding.
 func (t *volumeTotals) addStripe(status metadata.VolumeStatus, assessor *replicaAssessor) stripeCondition {
 	stripe, condition := status.Stripe, assessor.assessStripe(status.Volume)
@@ -96,6 +97,20 @@ func (t *volumeTotals) addStripe(status metadata.VolumeStatus, assessor *replica
 		t.encoding.ConvertingVolumeCount++
 	}
 	return condition
+}
+
+// addSpread counts a volume whose live files depend on its active stripe.
+func (t *volumeTotals) addSpread(status metadata.VolumeStatus, spreads map[uint32]scheduler.Spread) {
+	if status.Stripe == nil || status.LiveCount == 0 || status.CountIndexReplicas() == 0 {
+		return
+	}
+	spread := spreads[status.Stripe.Group.ID]
+	if spread.IsMisplaced {
+		t.encoding.MisplacedVolumeCount++
+	}
+	if spread.IsConcentrated {
+		t.encoding.ConcentratedVolumeCount++
+	}
 }
 
 // addTolerance counts a volume with live files in EncodingStatus.VolumeCountsByTolerance.
@@ -115,6 +130,7 @@ func (c *Controller) describeEncoding(sums *protocol.EncodingStatus, servers []*
 		IsPaused: c.state.Settings().EncodingPaused, EncodedVolumeCount: sums.EncodedVolumeCount, ConvertingVolumeCount: sums.ConvertingVolumeCount,
 		PendingVolumeCount: sums.PendingVolumeCount, FailingVolumeCount: sums.FailingVolumeCount, ShardBytes: sums.ShardBytes,
 		UnavailableShardCount: sums.UnavailableShardCount, VolumeCountsByTolerance: sums.VolumeCountsByTolerance,
+		MisplacedVolumeCount: sums.MisplacedVolumeCount, ConcentratedVolumeCount: sums.ConcentratedVolumeCount,
 	}
 	if layout := scheduler.GetLayout(c.state, servers); layout.HasCode() {
 		status.Code = layout.Code.String()

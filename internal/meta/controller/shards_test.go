@@ -70,11 +70,11 @@ func TestStatusCountsShardsInsteadOfIndexReplicas(t *testing.T) {
 
 func TestStopIsRefusedUnlessASpareShardRemains(t *testing.T) {
 	c := newEncodedCluster(t)
-	require.NoError(t, c.controller.checkAbsence([]uint32{7}))
-	require.ErrorContains(t, c.controller.checkAbsence([]uint32{7, 8}), "no spare shard")
+	require.NoError(t, c.controller.checkAbsence(t.Context(), []uint32{7}))
+	require.ErrorContains(t, c.controller.checkAbsence(t.Context(), []uint32{7, 8}), "no spare shard")
 	c.unreachable[12] = true
-	require.ErrorContains(t, c.controller.checkAbsence([]uint32{7}), "no spare shard")
-	require.NoError(t, c.controller.checkAbsence([]uint32{13}))
+	require.ErrorContains(t, c.controller.checkAbsence(t.Context(), []uint32{7}), "no spare shard")
+	require.NoError(t, c.controller.checkAbsence(t.Context(), []uint32{13}))
 }
 
 func TestServerWithOnlyShardsIsDrainedBeforeItsRemoval(t *testing.T) {
@@ -139,4 +139,27 @@ func TestListingsOfAnEncodedVolumeAreNoLargerThanThoseOfReplicas(t *testing.T) {
 	knownbug.ExpectFailure(t, "A restart of all volume servers loads more metadata in an encoded cluster", `Relative error is too high`, func(t require.TestingT) {
 		require.InEpsilon(t, replicatedBytes, encodedBytes, 0.1)
 	})
+}
+
+func TestStatusCountsStripesThatNewLabelsConcentrate(t *testing.T) {
+	c := newEncodedCluster(t)
+	requireCounts := func(misplacedCount, concentratedCount uint64) {
+		encoding := c.controller.GetClusterStatus().Encoding
+		require.Equal(t, []uint64{misplacedCount, concentratedCount}, []uint64{encoding.MisplacedVolumeCount, encoding.ConcentratedVolumeCount})
+	}
+	setZone := func(id uint32, zone string) {
+		server := c.Server(id)
+		c.Register(&protocol.RegisterRequest{
+			Location: &protocol.Location{Address: server.Location.Address, Zone: zone}, ProcessId: []byte(zone),
+			Disks: []*protocol.DiskStatus{{Disk: server.Disks[0].ID, CapacityBytes: 1 << 30}},
+			MaxClusterVersion: uint32(c.ClusterVersion()), ObservedIndex: c.Index(),
+		})
+	}
+	requireCounts(0, 0)
+	setZone(1, "b")
+	setZone(7, "a")
+	setZone(8, "a")
+	requireCounts(1, 0)
+	setZone(9, "a")
+	requireCounts(1, 1)
 }

@@ -62,7 +62,7 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 	described := &protocol.ServerStatus{
 		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host, IsIsolated: c.isIsolated(server.ID),
 		Reachable: c.health.isReachable(server.ID), Draining: server.Draining, MaintenanceEndUnix: server.MaintenanceEndUnix,
-		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
+		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(), SilentPeers: c.listReportedSilentPeers(server.ID),
 	}
 	heartbeat := c.state.LastHeartbeat(server.ID)
 	for _, disk := range c.state.ListDiskConditions(server) {

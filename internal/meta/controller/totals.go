@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 )
 
 // The totals are reused for totalsLifetimeStep per totalsVolumeStep volumes: never in a small
@@ -50,9 +51,11 @@ func (c *Controller) getVolumeTotals() *volumeTotals {
 
 func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
 	totals, assessor := new(volumeTotals), c.newReplicaAssessor()
+	spreads := scheduler.AssessGroups(c.state, c.state.Servers())
 	for _, volume := range volumes {
 		if status, found := c.state.GetVolumeStatus(volume.ID); found {
 			totals.addVolume(status, assessor)
+			totals.addSpread(status, spreads)
 		}
 	}
 	return totals

@@ -46,9 +46,9 @@ func TestMinorZoneHasNoOutage(t *testing.T) {
 func TestIsolatedServerHasNoAvailableCopy(t *testing.T) {
 	s := newSimulation(t, 3)
 	s.addSealedVolumes(1)
-	require.NoError(t, s.controllers[0].checkAbsence([]uint32{1}))
+	require.NoError(t, s.controllers[0].checkAbsence(t.Context(), []uint32{1}))
 	s.controllers[0].config.IsIsolated = func(server uint32) bool { return server == 2 }
-	require.ErrorContains(t, s.controllers[0].checkAbsence([]uint32{1}), "fewer than two verified copies")
+	require.ErrorContains(t, s.controllers[0].checkAbsence(t.Context(), []uint32{1}), "fewer than two verified copies")
 }
 
 func TestSealWaitsForAnUploadThatARestartedServerHasForgotten(t *testing.T) {

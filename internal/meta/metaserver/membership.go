@@ -63,7 +63,7 @@ func (s *Server) listLostServerCursors() (cursors []*metadata.ServerCursor) {
 }
 
 // ListAwaitedAddresses implements statuspage.MetadataService. It omits the volumes that a running server is about to settle, and
-// those that still have a replica at a former address: that replica's absence is the problem to report.
+// those that still have a replica at a former address: that replica's absence is the problem to report, unless maintenance excuses it.
 func (s *Server) ListAwaitedAddresses() []string {
 	isRunning := map[string]bool{}
 	for _, server := range s.state.Servers() {
@@ -73,7 +73,8 @@ func (s *Server) ListAwaitedAddresses() []string {
 		former := volume.Membership.GetFormerAddresses()
 		return slices.ContainsFunc(former, func(address string) bool { return isRunning[address] }) ||
 			slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool {
-				return replicaset.CanCoordinateDelete(former, s.state.Server(replica.Server).Location.Address)
+				server := s.state.Server(replica.Server)
+				return !server.IsInMaintenance() && replicaset.CanCoordinateDelete(former, server.Location.Address)
 			})
 	})
 }

@@ -58,3 +58,8 @@ func (s *Server) probeUpload(ctx context.Context, volume uint32, address string)
 	}
 	return nil
 }
+
+func (s *Server) pingPeers(ctx context.Context, address string, peers []string) (silentPeers []string, err error) {
+	response, err := protocol.PingPeers.Call(ctx, s.environment.Peers.Client(address), &protocol.ServerAddresses{Addresses: peers})
+	return response.GetAddresses(), err
+}

@@ -93,7 +93,7 @@ func getTransferTime(sizeBytes, bytesPerSecond uint64) time.Duration {
 
 func (v *volumePlanner) hasEncodingFailed() bool {
 	pending := v.PendingStripe
-	if v.state.CheckPendingStripe(v.Volume) != nil {
+	if v.state.CheckPendingStripe(v.Volume) != nil || v.lacksSpareOutsideMaintenance(pending.Group) {
 		return true
 	}
 	disks := append(v.listMemberDisks(pending.Group.Members), v.getDisk(*v.FindReplica(pending.EncoderReplica)), v.getDisk(*v.FindReplica(pending.VerifierReplica)))

@@ -91,7 +91,7 @@ func (g *groupPlanner) endMoves() (ended bool) {
 		learner, d := g.Members[index], g.disks[index]
 		switch {
 		case g.isComplete(index):
-			if !d.IsHealthEstimated {
+			if !d.IsHealthEstimated && !g.wouldLoseSpareToMaintenance(index) {
 				g.addChange(metadata.GroupChange_PROMOTE_LEARNER, learner.Index, nil)
 			}
 		case g.spareCount < 0:

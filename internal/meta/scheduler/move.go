@@ -42,7 +42,7 @@ func (v *volumePlanner) planMoves() {
 		v.revisitAfter(retryDelay)
 		if v.ReplicaSet().CanCompleteMove(index, v.isIntact) && !v.isConversionObsolete(replica) && v.ReplicaSet().KeepsContent(index, v.isIntact, v.getStripeState()) {
 			// The source may be a witness of commands that the log has lost.
-			if v.isComparisonPending(replica.Replaces) || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
+			if v.isComparisonPending(replica.Replaces) || !v.state.IsVolumeConfirmed(v.VolumeStatus) || v.wouldLoseQuorumToMaintenance(replica) {
 				expectedCount++
 				continue
 			}

@@ -26,7 +26,7 @@ func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
 	liveBytes := v.getLiveBytes()
 	change := &metadata.StripeChange{DataCount: uint32(code.DataCount), ShardBytes: (liveBytes+liveBytes/blockOverheadDivisor)/uint64(code.DataCount) + shardOverheadBytes}
 	hasRoom := func(d *disk) bool {
-		return d.canTakeMove(change.ShardBytes) && !d.needsReplacement && !v.unidentifiedServers[d.server.ID]
+		return d.canTakeMove(change.ShardBytes) && !d.needsReplacement && !d.server.IsInMaintenance() && !v.unidentifiedServers[d.server.ID]
 	}
 	isIdle := func(d *disk) bool { return v.unlimited || d.encodingCount < encodingsPerDisk }
 	groups := v.listOpenGroups()

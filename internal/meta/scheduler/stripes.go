@@ -119,14 +119,14 @@ func (p *Planner) countWorkingHosts() int {
 	return p.stripes.workingHostCount
 }
 
-// getStripeState is for the decisions that erase a replica, so it counts only shards that are known to be intact and reachable.
+// getStripeState is for the decisions that erase a replica, so it counts only shards that are known to be intact and reachable, outside maintenance.
 func (v *volumePlanner) getStripeState() replicaset.StripeState {
 	if v.Stripe == nil {
 		return replicaset.StripeUnreadable
 	}
 	group, intactCount := v.Stripe.Group, 0
 	for _, member := range group.ListVoters() {
-		if d := v.getMemberDisk(member); d.isAvailable() && !d.IsHealthEstimated && v.state.GetMemberReport(group.ID, member).HasShard(v.Volume) {
+		if d := v.getMemberDisk(member); d.isStaying() && !d.IsHealthEstimated && v.state.GetMemberReport(group.ID, member).HasShard(v.Volume) {
 			intactCount++
 		}
 	}

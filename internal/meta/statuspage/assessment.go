@@ -78,7 +78,7 @@ func (o *Overview) assess(probeResults []error) {
 		}
 	}
 	o.Racks, o.Deletes = o.Storage.SummarizeRacks(), o.assessReclaim()
-	o.Problems, o.Warnings = o.findProblems(), o.findZoneWarnings()
+	o.Problems, o.Warnings = o.findProblems(), o.findWarnings()
 }
 
 // hasMajority relies on readiness, which needs a read round with a majority.
@@ -138,6 +138,9 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 		return newVerdict(LevelFailing, "AT RISK: %s", strings.Join(parts, ", "))
 	case len(parts) > 0:
 		return newVerdict(LevelWarning, "degraded: %s", strings.Join(parts, ", "))
+	case storage.Encoding.GetConcentratedVolumeCount() > 0:
+		return newVerdict(LevelWarning, "the shards of %s would not survive the loss of one failure domain, until they have moved or are encoded again",
+			countVolumes(storage.Encoding.ConcentratedVolumeCount))
 	case storage.DegradedVolumeCount > 0:
 		return newVerdict(LevelWarning, "every file has three copies; a replica is unavailable in %s without files", countVolumes(storage.DegradedVolumeCount))
 	case counts.GetMaintenanceVolumeCount() > 0: // New volumes then share a domain if too few others remain.

@@ -5,9 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (
@@ -27,6 +32,26 @@ type IndexNode struct {
 
 	// status is nil if the node did not answer.
 	status *indexrpc.NodeStatus
+}
+
+// fetchIndexNodes asks the other metadata nodes for the addresses if this one has none, as the gateways do.
+func (s *service) fetchIndexNodes(ctx context.Context, members []replog.MemberStatus) []IndexNode {
+	addresses := s.indexAddresses
+	if len(addresses) == 0 {
+		var memberAddresses []string
+		for _, member := range members {
+			memberAddresses = append(memberAddresses, member.Address)
+		}
+		// A member that does not answer is a problem of its own.
+		addresses, _ = indexclient.ListAddresses(ctx, rpc.NewGroup(s.environment.Peers, memberAddresses))
+	}
+	nodes := make([]IndexNode, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() { nodes[i] = s.fetchIndexNode(ctx, address) })
+	}
+	calls.Wait()
+	return nodes
 }
 
 func (s *service) fetchIndexNode(ctx context.Context, address string) IndexNode {
@@ -64,6 +89,11 @@ func (p *problemList) addIndexProblems(nodes []IndexNode) {
 		cause := cmp.Or(node.status.GetArchiveProblem(), fmt.Sprintf("no restore point has its changes of the last %s", lag.Round(time.Second)))
 		return node.Address + " (" + cause + ")", lag > maxArchiveLag
 	})
+	addEach(p, "Index nodes whose secret key file does not decrypt access keys, whose requests fail (restore index.key, or create the keys again)", nodes,
+		func(node IndexNode) (string, bool) {
+			ids := node.status.GetUndecryptableAccessKeys()
+			return node.Address + " (" + strings.Join(ids, " ") + ")", len(ids) > 0
+		})
 	p.add(len(fingerprints) > 1, "The index nodes have different secret key files, so access keys fail at some of them")
 	p.add(garbageLag > maxGarbageLag, fmt.Sprintf("The files of deleted objects have waited %s for their deletion; the logs of the index nodes say why", garbageLag.Round(time.Minute)))
 }

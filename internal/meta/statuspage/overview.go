@@ -78,6 +78,8 @@ func (n *MetadataNode) isReady() bool { return n.Report != nil && n.Report.NotRe
 type NodeReport struct {
 	Version string `json:"version"`
 	Zone    string `json:"zone"`
+	// SilentPeers has the indexes of the nodes that have not answered this one as voters recently.
+	SilentPeers []int `json:"silentPeers"`
 	// NotReady is why the node refuses requests, or empty.
 	NotReady     string `json:"notReady"`
 	AppliedIndex uint64 `json:"appliedIndex"`

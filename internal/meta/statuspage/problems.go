@@ -86,6 +86,21 @@ func (o *Overview) findProblems() []string {
 	return problems
 }
 
+// findWarnings lists the risks that need a further failure to have an effect.
+func (o *Overview) findWarnings() []string {
+	warnings := problemList(o.findZoneWarnings())
+	for _, group := range o.listQuorumGroups() {
+		addEach(&warnings, "Nodes of the "+group.role+" that get no answer from ready peers", group.members, func(member quorumMember) (string, bool) {
+			return member.address, member.isReady && slices.ContainsFunc(group.members, func(peer quorumMember) bool {
+				return peer.isReady && slices.Contains(member.silentPeers, peer.index)
+			})
+		})
+	}
+	misplacedCount := o.Storage.GetEncoding().GetMisplacedVolumeCount()
+	warnings.add(misplacedCount > 0, "Too many shards share a failure domain or a host in "+countVolumes(misplacedCount)+" (see docs/erasure-coding.md)")
+	return warnings
+}
+
 func (p *problemList) addWaitingVolumes(waiting map[string][]uint32) {
 	for state, description := range [...]string{
 		readstate.Lost:        "Volumes without any disk, whose files get 503 (attach their disks, ",
@@ -120,6 +135,17 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus, refusa
 	})
 	addEach(p, "Volume servers that are cut off from others, and get no uploads", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		return server.Location.GetAddress(), server.IsIsolated
+	})
+	isIsolated := map[string]bool{}
+	for _, server := range storage.Servers {
+		isIsolated[server.Location.GetAddress()] = isIsolated[server.Location.GetAddress()] || server.IsIsolated
+	}
+	addEach(p, "Volume servers that get no answer from running peers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		index := slices.IndexFunc(server.SilentPeers, func(address string) bool { return !isIsolated[address] })
+		if index < 0 || server.IsIsolated {
+			return "", false
+		}
+		return server.Location.GetAddress() + " (from " + server.SilentPeers[index] + ")", true
 	})
 	addEach(p, "Volume servers that returned without their disks", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return !disk.IsEmpty() })

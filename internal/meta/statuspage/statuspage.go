@@ -109,10 +109,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 			}
 		})
 	}
-	overview.Index = make([]IndexNode, len(s.indexAddresses))
-	for i, address := range s.indexAddresses {
-		group.Go(func() { overview.Index[i] = s.fetchIndexNode(ctx, address) })
-	}
+	group.Go(func() { overview.Index = s.fetchIndexNodes(ctx, status.Members) })
 	wasReachabilityKnown := s.WaitForReachability(r.Context())
 	probeCtx, cancelProbe := context.WithTimeout(r.Context(), probeTimeout)
 	defer cancelProbe()
@@ -136,6 +133,11 @@ func (s *service) buildReport(ctx context.Context) *NodeReport {
 		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
 		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
 		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(),
+	}
+	for _, member := range status.Members {
+		if !member.Reachable && member.Index != status.NodeIndex {
+			report.SilentPeers = append(report.SilentPeers, member.Index)
+		}
 	}
 	families, _ := s.environment.Gatherer.Gather() // After an error, the other families are still valid.
 	for _, family := range families {

@@ -16,6 +16,25 @@ const zoneRemedy = "set --zone, and run smalti admin finalize after an upgrade"
 type quorumMember struct {
 	address, zone string
 	isReady       bool
+	// index is the node's position in its log, and silentPeers has those of the nodes that do not answer it.
+	index       int
+	silentPeers []int
+}
+
+// countConnectedMembers counts the members that have a majority of groupSize nodes among members.
+func countConnectedMembers(members []quorumMember, groupSize int) (connectedCount int) {
+	for _, member := range members {
+		linkCount := 0
+		for _, peer := range members {
+			if !slices.Contains(member.silentPeers, peer.index) && !slices.Contains(peer.silentPeers, member.index) {
+				linkCount++
+			}
+		}
+		if 2*linkCount > groupSize {
+			connectedCount++
+		}
+	}
+	return connectedCount
 }
 
 // quorumGroup is the nodes of one role, a majority of which must be ready.
@@ -27,14 +46,18 @@ type quorumGroup struct {
 func (o *Overview) listQuorumGroups() []quorumGroup {
 	metadata, index := quorumGroup{role: "metadata"}, quorumGroup{role: "index"}
 	for _, node := range o.Metadata {
-		member := quorumMember{address: node.Address, isReady: node.isReady()}
+		member := quorumMember{address: node.Address, isReady: node.isReady(), index: node.Index}
 		if node.Report != nil {
-			member.zone = node.Report.Zone
+			member.zone, member.silentPeers = node.Report.Zone, node.Report.SilentPeers
 		}
 		metadata.members = append(metadata.members, member)
 	}
 	for _, node := range o.Index {
-		index.members = append(index.members, quorumMember{node.Address, node.Zone, node.Cause == ""})
+		member := quorumMember{address: node.Address, zone: node.Zone, isReady: node.Cause == "", index: int(node.status.GetNodeIndex())}
+		for _, peer := range node.status.GetSilentPeers() {
+			member.silentPeers = append(member.silentPeers, int(peer))
+		}
+		index.members = append(index.members, member)
 	}
 	return []quorumGroup{metadata, index}
 }
@@ -84,7 +107,7 @@ func (o *Overview) addServersWithoutZone(problems *problemList) {
 	})
 }
 
-// CheckQuorumsWithout fails unless the metadata and the index keep a majority of ready nodes without those that selector
+// CheckQuorumsWithout fails unless the metadata and the index keep a majority of ready, connected nodes without those that selector
 // names by Server or else by Zone. A node without a zone may be in any, so a volume server without one fails the check of a zone.
 func (o *Overview) CheckQuorumsWithout(selector *protocol.ServerSelector) (selectedAddresses []string, err error) {
 	if !o.IsCurrent {
@@ -96,21 +119,26 @@ func (o *Overview) CheckQuorumsWithout(selector *protocol.ServerSelector) (selec
 		return nil, errors.New(problems[0])
 	}
 	for _, group := range o.listQuorumGroups() {
-		remainingCount, isAffected := 0, isZone && len(group.members) > 0
+		var remaining []quorumMember
+		isAffected := isZone && len(group.members) > 0
 		for _, member := range group.members {
 			switch {
 			case member.address == selector.Server || isZone && member.zone == selector.Zone:
 				selectedAddresses, isAffected = append(selectedAddresses, member.address), true
 			case member.isReady && (!isZone || member.zone != ""):
-				remainingCount++
+				remaining = append(remaining, member)
 			}
 		}
-		if isAffected && 2*remainingCount <= len(group.members) {
+		if isAffected && 2*len(remaining) <= len(group.members) {
 			condition := "would remain ready"
 			if isZone {
 				condition = fmt.Sprintf("are ready and have another --zone than %q", selector.Zone)
 			}
-			return nil, fmt.Errorf("only %d of the %d %s nodes %s", remainingCount, len(group.members), group.role, condition)
+			return nil, fmt.Errorf("only %d of the %d %s nodes %s", len(remaining), len(group.members), group.role, condition)
+		}
+		if connectedCount := countConnectedMembers(remaining, len(group.members)); isAffected && 2*connectedCount <= len(group.members) {
+			return nil, fmt.Errorf("only %d of the %d %s nodes would reach a majority, since the remaining ones do not all answer each other",
+				connectedCount, len(group.members), group.role)
 		}
 	}
 	return selectedAddresses, nil

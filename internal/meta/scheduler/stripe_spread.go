@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+// Spread says how the members of a group lie in the current failure domains.
+type Spread struct {
+	// IsMisplaced is set if a domain or a host has more members than a new group could have there.
+	IsMisplaced bool
+	// IsConcentrated is set if the loss of one domain or host would leave too few shards to decode.
+	IsConcentrated bool
+}
+
+// AssessGroups returns the Spread of each group, by its id. A member on a missing disk is in no domain.
+func AssessGroups(state *metadata.State, servers []*metadata.Server) map[uint32]Spread {
+	groups := state.ListGroups()
+	if len(groups) == 0 {
+		return nil
+	}
+	disks := listDisks(state, servers)
+	layout, disksByID := newTopology(disks).Layout, make(map[uint64]*disk, len(disks))
+	for _, d := range disks {
+		disksByID[d.ID] = d
+	}
+	spreads := make(map[uint32]Spread, len(groups))
+	for _, group := range groups {
+		var spread Spread
+		var peers []replicaset.Domains
+		shardCounts := map[int]int{} // By domain.
+		for _, member := range group.ListVoters() {
+			if d := disksByID[member.Disk]; d != nil && !d.Missing {
+				domain := d.domains.Numbers[layout.DomainLevel]
+				shardCounts[domain]++
+				spread.IsMisplaced = spread.IsMisplaced || !layout.Admits(group.Code, d.domains, peers)
+				spread.IsConcentrated = spread.IsConcentrated || shardCounts[domain] > group.Code.ParityCount
+				peers = append(peers, d.domains)
+			}
+		}
+		spreads[group.ID] = spread
+	}
+	return spreads
+}
