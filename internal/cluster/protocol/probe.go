@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -13,6 +14,9 @@ var ProbeUpload = rpc.Declare[ProbeUploadRequest, Empty](160, "ProbeUpload", rpc
 
 // PingPeers is a procedure of a volume server, from cluster version 5. It returns those of the addresses that do not answer the server.
 var PingPeers = rpc.Declare[ServerAddresses, ServerAddresses](169, "PingPeers", rpc.RoleNode)
+
+// PingPeersTimeout is the time after which PingPeers gives an address up. It allows for a first connection to each.
+const PingPeersTimeout = 3 * time.Second
 
 // CheckInbound is a procedure of a metadata node.
 var CheckInbound = rpc.Declare[CheckInboundRequest, CheckInboundResponse](165, "CheckInbound", rpc.RoleNode)

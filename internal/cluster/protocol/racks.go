@@ -15,9 +15,12 @@ type RackSummary struct {
 	UnreachableCount int `json:"unreachableCount"`
 	IsolatedCount    int `json:"isolatedCount"`
 	ReadyCount       int `json:"readyCount"`
-	// MaintenanceEndUnix is the earliest end of a maintenance, or 0.
-	MaintenanceEndUnix int64 `json:"maintenanceEndUnix"`
-	// The bytes include unreachable servers, as they last reported, but no missing or draining disk.
+	// MaintenanceEndUnix is the earliest end of a maintenance, and LastMaintenanceEndUnix the latest. Both are 0 without one.
+	MaintenanceEndUnix     int64 `json:"maintenanceEndUnix"`
+	LastMaintenanceEndUnix int64 `json:"lastMaintenanceEndUnix"`
+	// UsableBytes is the rack's part of ClusterStatus.FreeBytes.
+	UsableBytes uint64 `json:"usableBytes"`
+	// These bytes include unreachable servers, as they last reported, but no missing or draining disk.
 	CapacityBytes uint64 `json:"capacityBytes"`
 	FreeBytes     uint64 `json:"freeBytes"`
 }
@@ -45,6 +48,7 @@ func (r *RackSummary) addServer(server *ServerStatus) {
 	case endUnix != 0:
 		r.MaintenanceCount++
 		r.MaintenanceEndUnix = min(cmp.Or(r.MaintenanceEndUnix, endUnix), endUnix)
+		r.LastMaintenanceEndUnix = max(r.LastMaintenanceEndUnix, endUnix)
 	case !server.Reachable:
 		r.UnreachableCount++
 	case server.IsIsolated:
@@ -52,6 +56,7 @@ func (r *RackSummary) addServer(server *ServerStatus) {
 	default:
 		r.ReadyCount++
 	}
+	r.UsableBytes += server.UsableBytes
 	for _, disk := range server.Disks {
 		if !disk.Missing && !disk.Draining && !server.Draining {
 			r.CapacityBytes += disk.CapacityBytes

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -27,7 +28,7 @@ func (s linkSet) add(source, target uint32) {
 
 // checkLinks fails unless each link answers a ping now.
 func (c *Controller) checkLinks(ctx context.Context, links linkSet) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Promised)
+	ctx, cancel := context.WithTimeout(ctx, protocol.PingPeersTimeout+timeouts.Promised)
 	defer cancel()
 	var calls errgroup.Group
 	for _, source := range slices.Sorted(maps.Keys(links)) {

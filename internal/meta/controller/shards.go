@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -76,7 +78,11 @@ func (a *replicaAssessor) countFullCopies(status metadata.VolumeStatus) int {
 }
 
 // countTolerableFailures is replicaset.CountTolerableFailures for the verified replicas, and for shardCount shards of any stripe.
+// Shards serve no file without a replica, which has the index.
 func (a *replicaAssessor) countTolerableFailures(status metadata.VolumeStatus, shardCount int) int {
+	if !slices.ContainsFunc(status.Replicas, func(replica metadata.ReplicaPlacement) bool { return a.isAvailable(status.Volume, replica) }) {
+		return -1
+	}
 	if status.Stripe == nil {
 		return replicaset.CountTolerableFailures(a.countFullCopies(status), -1)
 	}

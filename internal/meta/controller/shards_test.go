@@ -151,7 +151,7 @@ func TestStatusCountsStripesThatNewLabelsConcentrate(t *testing.T) {
 		server := c.Server(id)
 		c.Register(&protocol.RegisterRequest{
 			Location: &protocol.Location{Address: server.Location.Address, Zone: zone}, ProcessId: []byte(zone),
-			Disks: []*protocol.DiskStatus{{Disk: server.Disks[0].ID, CapacityBytes: 1 << 30}},
+			Disks:             []*protocol.DiskStatus{{Disk: server.Disks[0].ID, CapacityBytes: 1 << 30}},
 			MaxClusterVersion: uint32(c.ClusterVersion()), ObservedIndex: c.Index(),
 		})
 	}
@@ -162,4 +162,21 @@ func TestStatusCountsStripesThatNewLabelsConcentrate(t *testing.T) {
 	requireCounts(1, 0)
 	setZone(9, "a")
 	requireCounts(1, 1)
+}
+
+func TestEncodedVolumeWithoutAReplicaSurvivesNoFailure(t *testing.T) {
+	c := newEncodedCluster(t)
+	c.unreachable[4], c.unreachable[5], c.unreachable[6] = true, true, true
+	status := c.controller.GetClusterStatus()
+	require.EqualValues(t, 1, status.Redundancy.NoCopyVolumeCount)
+	require.Empty(t, status.Encoding.VolumeCountsByTolerance)
+}
+
+func TestUsableBytesOfTheRacksOmitUnreachableServers(t *testing.T) {
+	c := newEncodedCluster(t)
+	c.unreachable[13] = true
+	status := c.controller.GetClusterStatus()
+	rack := status.SummarizeRacks()[0]
+	require.Equal(t, status.FreeBytes, rack.UsableBytes)
+	require.Equal(t, rack.FreeBytes-1<<30, rack.UsableBytes)
 }

@@ -5,8 +5,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 )
 
-// sumFreeBytes returns the space that new replicas can use. The disks on one file system share its free space.
-func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64) {
+// sumFreeBytes returns the space that new replicas can use, in all and by server. The disks on one file system share its free space.
+func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64, serverBytes map[uint32]uint64) {
+	serverBytes = make(map[uint32]uint64, len(servers))
 	type fileSystem struct {
 		host   string
 		device uint64
@@ -27,7 +28,8 @@ func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64
 				countedBytes[key] += freeBytes
 			}
 			totalBytes += freeBytes
+			serverBytes[server.ID] += freeBytes
 		}
 	}
-	return totalBytes
+	return totalBytes, serverBytes
 }

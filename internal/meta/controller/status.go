@@ -19,6 +19,7 @@ const (
 func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 	totals, sums, settings := c.state.Totals(), c.getVolumeTotals(), c.state.Settings()
 	servers := c.state.Servers()
+	freeBytes, usableBytes := c.sumFreeBytes(servers)
 	status := &protocol.ClusterStatus{
 		LiveFileCount:       uint64(totals.LiveFileCount),
 		WritableVolumeCount: uint64(totals.VolumeCounts[metadata.Writable]),
@@ -28,7 +29,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		FailureDomain: scheduler.GetFailureDomain(c.state, servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
+		FailureDomain: scheduler.GetFailureDomain(c.state, servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: freeBytes,
 		AreImportsBlocked: c.state.AreImportsBlocked(), Encoding: c.describeEncoding(&sums.encoding, servers),
 	}
 	if err := c.state.GetMigrationPhase().CheckComplete(); err != nil {
@@ -47,7 +48,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 	successors := c.health.findSuccessors(servers)
 	for _, server := range servers {
 		described := c.describeServer(server)
-		described.ReplacedBy = successors[server.ID]
+		described.ReplacedBy, described.UsableBytes = successors[server.ID], usableBytes[server.ID]
 		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
 		for _, disk := range c.state.LastHeartbeat(server.ID).GetDisks() {

@@ -32,7 +32,7 @@ func (s *Server) registerProbe(server *rpc.Server, peers *rpc.Pool) {
 
 // listSilentPeers returns the addresses that do not answer a ping.
 func listSilentPeers(ctx context.Context, peers *rpc.Pool, addresses []string) []string {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	ctx, cancel := context.WithTimeout(ctx, protocol.PingPeersTimeout)
 	defer cancel()
 	silent := make([]string, len(addresses))
 	var pings sync.WaitGroup

@@ -116,3 +116,46 @@ test("figures that the node lacks are shown as unknown", async () => {
   await page.getByText("last known").first().waitFor();
   assert.match(await page.locator("#totals").innerText(), /Free\s+\?/);
 });
+
+// Opens the page on the cluster's own overview, after changeOverview has edited it.
+async function openChangedOverview(changeOverview) {
+  const page = await openPage();
+  const response = page.waitForResponse((candidate) => candidate.url().endsWith("/overview") && candidate.ok());
+  await signIn(page, TOKEN);
+  const overview = await (await response).json();
+  changeOverview(overview);
+  await page.route("**/cluster/overview", (route) => route.fulfill({ json: overview }));
+  return { page, overview };
+}
+
+test("the overall verdict follows the problems, like status --check", async () => {
+  const { page, overview } = await openChangedOverview((changed) => {
+    changed.data = changed.reads = changed.uploads = { level: "ok", summary: "working" };
+    changed.problems = [];
+  });
+  await page.getByText("The cluster is healthy").waitFor();
+  overview.problems = ["No index node is ready"];
+  await page.getByText("The cluster is NOT HEALTHY").waitFor();
+});
+
+test("tolerances count unavailable volumes, and are marked when stale; no tile is clipped", async () => {
+  const { page, overview } = await openChangedOverview(({ storage }) => {
+    Object.assign(storage.encoding, { encodedVolumeCount: "3", volumeCountsByTolerance: ["0", "0", "2"] });
+    storage.redundancy.noCopyVolumeCount = "1";
+    storage.reclaim = { erasedBeforeUnixMilli: "1800000000000", overdueDiskCount: 0, absentDiskCount: 0 };
+  });
+  await page.getByText("1 unavailable, 2 survive 2").waitFor();
+  assert.match(await page.locator("#totals").innerText(), /Failures survived\s+0/);
+  assert.equal(await page.locator("#totals .tile").evaluateAll((tiles) => tiles.filter((tile) => tile.scrollWidth > tile.clientWidth).length), 0);
+  overview.isCurrent = false;
+  await page.getByText("last known: 1 unavailable").waitFor();
+});
+
+test("a zone shows its usable space, and the range of the ends of its maintenances", async () => {
+  const { page } = await openChangedOverview((changed) => {
+    const rack = { ...changed.racks[0], zone: "east", readyCount: 0, unreachableCount: 0, maintenanceCount: 1, usableBytes: 1024, freeBytes: 4096 };
+    changed.racks = [1800000000, 1800003600].map((endUnix) => ({ ...rack, maintenanceEndUnix: endUnix, lastMaintenanceEndUnix: endUnix }));
+  });
+  await page.getByText("2 in maintenance, ending from 2027-01-15T08:00:00Z to 2027-01-15T09:00:00Z").waitFor();
+  assert.match(await page.locator("#racks tr").nth(1).innerText(), /0 of 2\s+2\.0 KiB/);
+});

@@ -10,7 +10,7 @@ interface MetadataNode { index: number; address: string; revoked: boolean; chose
 interface IndexNode { address: string; state: string; cause: string; appliedSequence: number; version: string; zone: string }
 interface RackSummary {
   zone: string; rack: string; maintenanceCount: number; unreachableCount: number; isolatedCount: number; readyCount: number;
-  maintenanceEndUnix: number; capacityBytes: number; freeBytes: number;
+  maintenanceEndUnix: number; lastMaintenanceEndUnix: number; capacityBytes: number; usableBytes: number;
 }
 interface NodeReport {
   version: string; zone: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;
@@ -18,7 +18,7 @@ interface NodeReport {
 }
 interface Bucket { seconds: number; count: number }
 interface ClusterStatus {
-  servers: ServerStatus[]; failureDomain: string;
+  servers: ServerStatus[]; failureDomain: string; redundancy: { noCopyVolumeCount: string } | null;
   liveFileCount: string; missingCopyCount: string; unavailableCopyCount: string; freeBytes: string; storedBytes: string; garbageBytes: string;
   writableVolumeCount: string; drainingVolumeCount: string; sealedVolumeCount: string;
   moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];

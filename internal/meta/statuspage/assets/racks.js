@@ -5,16 +5,21 @@ import { createElement, fillTable, formatBytes, getElement, sumValues } from "./
 /** @type {(racks: RackSummary[], field: keyof RackSummary) => number} */
 const sumField = (racks, field) => sumValues(racks.map((rack) => rack[field]));
 
+/** @type {(unixSeconds: number) => string} */
+const formatTime = (unixSeconds) => new Date(1000 * unixSeconds).toISOString().replace(".000", "");
+
 /** @type {(racks: RackSummary[]) => HTMLElement} */
 function createState(racks) {
   const unreachableCount = sumField(racks, "unreachableCount");
   const isolatedCount = sumField(racks, "isolatedCount");
   const maintenanceCount = sumField(racks, "maintenanceCount");
   const endUnix = Math.min(...racks.map((rack) => rack.maintenanceEndUnix || Infinity));
+  const lastEndUnix = Math.max(...racks.map((rack) => rack.lastMaintenanceEndUnix));
+  const formatEnd = () => (lastEndUnix > endUnix ? `, ending from ${formatTime(endUnix)} to ${formatTime(lastEndUnix)}` : ` until ${formatTime(endUnix)}`);
   const parts = [
     unreachableCount && `${unreachableCount} unreachable`,
     isolatedCount && `${isolatedCount} cut off`,
-    maintenanceCount && `${maintenanceCount} in maintenance until ${new Date(1000 * endUnix).toISOString().replace(".000", "")}`,
+    maintenanceCount && `${maintenanceCount} in maintenance${formatEnd()}`,
   ].filter(Boolean);
   return createElement("b", unreachableCount + isolatedCount ? "failing" : maintenanceCount ? "warning" : "ok", parts.join(", ") || "ready");
 }
@@ -25,7 +30,7 @@ function createCells(name, racks, isCurrent) {
   const serverCount = readyCount + sumField(racks, "unreachableCount") + sumField(racks, "isolatedCount") + sumField(racks, "maintenanceCount");
   return [
     name, isCurrent ? createState(racks) : createElement("b", "unknown", "unknown"), `${isCurrent ? readyCount : "?"} of ${serverCount}`,
-    formatBytes(sumField(racks, "freeBytes")), formatBytes(sumField(racks, "capacityBytes")),
+    isCurrent ? formatBytes(sumField(racks, "usableBytes")) : "?", formatBytes(sumField(racks, "capacityBytes")),
   ];
 }
 

@@ -12,6 +12,8 @@ const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
 /** @type {(overview: Overview) => void} */
 function renderHealth(overview) {
+  const isHealthy = overview.problems.length === 0; // As for "smalti status --check".
+  updateChildren("health", [createElement("b", isHealthy ? "ok" : "failing", `The cluster is ${isHealthy ? "healthy" : "NOT HEALTHY"}`)]);
   const verdicts = Object.entries({ Uploads: overview.uploads, Reads: overview.reads, Data: overview.data });
   updateChildren("verdicts", verdicts.map(([subject, { level, summary }]) =>
     createElement("div", `tile verdict ${level}`, createElement("span", "", subject), createElement("b", "", summary))));
@@ -38,14 +40,18 @@ function renderTotals({ storage, isCurrent }) {
   const reclaim = storage.reclaim;
   if (reclaim) {
     const erasedTime = Number(reclaim.erasedBeforeUnixMilli);
-    tiles.push(["Deletes erased up to", erasedTime ? new Date(erasedTime).toISOString().slice(0, 19) + "Z" : "?", `${reclaim.overdueDiskCount} disks overdue, ${reclaim.absentDiskCount} absent`]);
+    tiles.push(["Deletes erased up to", erasedTime ? new Date(erasedTime).toISOString().slice(0, 19).replace("T", " ") + "Z" : "?", `${reclaim.overdueDiskCount} disks overdue, ${reclaim.absentDiskCount} absent`]);
   }
   const encoding = storage.encoding;
   if (encoding && Number(encoding.encodedVolumeCount) > 0) {
     const tolerances = encoding.volumeCountsByTolerance.map((count, failureCount) => ({ count: Number(count), failureCount })).filter(({ count }) => count > 0);
+    const details = tolerances.map(({ count, failureCount }) => `${formatCount(count)} survive ${failureCount}`);
+    const unavailableCount = Number(storage.redundancy?.noCopyVolumeCount ?? 0);
+    if (unavailableCount > 0) details.unshift(`${formatCount(unavailableCount)} unavailable`);
+    const minTolerance = unavailableCount > 0 ? 0 : (tolerances[0]?.failureCount ?? 0);
     tiles.push(
       ["Encoded volumes", formatCount(Number(encoding.encodedVolumeCount)), `${formatBytes(encoding.shardBytes)} of shards; ${encoding.pendingVolumeCount} being encoded`],
-      ["Failures survived", isCurrent ? String(tolerances[0]?.failureCount ?? 0) : "?", tolerances.map(({ count, failureCount }) => `${formatCount(count)} survive ${failureCount}`).join(", ")],
+      ["Failures survived", isCurrent ? String(minTolerance) : "?", (isCurrent ? "" : "last known: ") + details.join(", ")],
     );
   }
   updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent || value === "?" ? detail : "last known")));
