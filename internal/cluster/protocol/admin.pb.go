@@ -433,10 +433,11 @@ type ServerStatus struct {
 	IsIsolated bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// The addresses of the reachable servers that do not answer this one.
 	SilentPeers []string `protobuf:"bytes,90,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
-	// The server's part of ClusterStatus.free_bytes.
-	UsableBytes   uint64 `protobuf:"varint,91,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The server's parts of the free space of its rack and of its zone, each of which is summed like ClusterStatus.free_bytes.
+	UsableBytes     uint64 `protobuf:"varint,91,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
+	ZoneUsableBytes uint64 `protobuf:"varint,92,opt,name=zone_usable_bytes,json=zoneUsableBytes,proto3" json:"zone_usable_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -563,6 +564,13 @@ func (x *ServerStatus) GetSilentPeers() []string {
 func (x *ServerStatus) GetUsableBytes() uint64 {
 	if x != nil {
 		return x.UsableBytes
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetZoneUsableBytes() uint64 {
+	if x != nil {
+		return x.ZoneUsableBytes
 	}
 	return 0
 }
@@ -2079,7 +2087,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
 	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\x128\n" +
 	"\x18maintenance_volume_count\x18\x14 \x01(\x04R\x16maintenanceVolumeCount\x12;\n" +
-	"\x1amissing_shard_volume_count\x18F \x01(\x04R\x17missingShardVolumeCount\"\x90\x04\n" +
+	"\x1amissing_shard_volume_count\x18F \x01(\x04R\x17missingShardVolumeCount\"\xbc\x04\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -2097,7 +2105,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\vis_isolated\x18\v \x01(\bR\n" +
 	"isIsolated\x12!\n" +
 	"\fsilent_peers\x18Z \x03(\tR\vsilentPeers\x12!\n" +
-	"\fusable_bytes\x18[ \x01(\x04R\vusableBytes\"\x9b\x01\n" +
+	"\fusable_bytes\x18[ \x01(\x04R\vusableBytes\x12*\n" +
+	"\x11zone_usable_bytes\x18\\ \x01(\x04R\x0fzoneUsableBytes\"\x9b\x01\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +

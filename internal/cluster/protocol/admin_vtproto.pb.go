@@ -398,6 +398,13 @@ func (m *ServerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ZoneUsableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneUsableBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.UsableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsableBytes))
 		i--
@@ -2027,6 +2034,9 @@ func (m *ServerStatus) SizeVT() (n int) {
 	}
 	if m.UsableBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsableBytes))
+	}
+	if m.ZoneUsableBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneUsableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3856,6 +3866,25 @@ func (m *ServerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneUsableBytes", wireType)
+			}
+			m.ZoneUsableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneUsableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8305,6 +8334,25 @@ func (m *ServerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneUsableBytes", wireType)
+			}
+			m.ZoneUsableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneUsableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,8 +18,9 @@ type RackSummary struct {
 	// MaintenanceEndUnix is the earliest end of a maintenance, and LastMaintenanceEndUnix the latest. Both are 0 without one.
 	MaintenanceEndUnix     int64 `json:"maintenanceEndUnix"`
 	LastMaintenanceEndUnix int64 `json:"lastMaintenanceEndUnix"`
-	// UsableBytes is the rack's part of ClusterStatus.FreeBytes.
-	UsableBytes uint64 `json:"usableBytes"`
+	// UsableBytes is summed like ClusterStatus.FreeBytes. ZoneUsableBytes, the rack's part of that sum for its zone, is less if racks share a file system.
+	UsableBytes     uint64 `json:"usableBytes"`
+	ZoneUsableBytes uint64 `json:"zoneUsableBytes"`
 	// These bytes include unreachable servers, as they last reported, but no missing or draining disk.
 	CapacityBytes uint64 `json:"capacityBytes"`
 	FreeBytes     uint64 `json:"freeBytes"`
@@ -57,6 +58,7 @@ func (r *RackSummary) addServer(server *ServerStatus) {
 		r.ReadyCount++
 	}
 	r.UsableBytes += server.UsableBytes
+	r.ZoneUsableBytes += server.ZoneUsableBytes
 	for _, disk := range server.Disks {
 		if !disk.Missing && !disk.Draining && !server.Draining {
 			r.CapacityBytes += disk.CapacityBytes

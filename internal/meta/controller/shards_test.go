@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -179,4 +180,19 @@ func TestUsableBytesOfTheRacksOmitUnreachableServers(t *testing.T) {
 	rack := status.SummarizeRacks()[0]
 	require.Equal(t, status.FreeBytes, rack.UsableBytes)
 	require.Equal(t, rack.FreeBytes-1<<30, rack.UsableBytes)
+}
+
+func TestSharedFileSystemCountsOnceInEachRackAndZone(t *testing.T) {
+	c := newEncodedCluster(t)
+	for _, rack := range []string{"a", "a", "b"} {
+		server := c.Register(&protocol.RegisterRequest{
+			Location: &protocol.Location{Address: fmt.Sprint("shared:", c.Index()), Zone: "east"}, Rack: rack, Host: "shared", ProcessId: []byte{1},
+			Disks:             []*protocol.DiskStatus{{Disk: 1000 + c.Index(), CapacityBytes: 1000}},
+			MaxClusterVersion: uint32(c.ClusterVersion()), ObservedIndex: c.Index(),
+		})
+		disk := &protocol.DiskStatus{Disk: server.Disks[0].ID, FreeBytes: 500, FileSystemDevice: 1, FileSystemFreeBytes: 500}
+		c.Heartbeat(&protocol.HeartbeatRequest{Server: server.ID, Disks: []*protocol.DiskStatus{disk}})
+	}
+	racks := c.controller.GetClusterStatus().SummarizeRacks()[1:]
+	require.Equal(t, []uint64{500, 500, 500}, []uint64{racks[0].UsableBytes, racks[1].UsableBytes, racks[0].ZoneUsableBytes + racks[1].ZoneUsableBytes})
 }

@@ -5,10 +5,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 )
 
-// sumFreeBytes returns the space that new replicas can use, in all and by server. The disks on one file system share its free space.
-func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64, serverBytes map[uint32]uint64) {
+// sumFreeBytes returns the space that new replicas can use, in all and by server. The disks on one file system
+// share its free space, which counts once for each domain that getDomain returns.
+func (c *Controller) sumFreeBytes(servers []*metadata.Server, getDomain func(*metadata.Server) [2]string) (totalBytes uint64, serverBytes map[uint32]uint64) {
 	serverBytes = make(map[uint32]uint64, len(servers))
 	type fileSystem struct {
+		domain [2]string
 		host   string
 		device uint64
 	}
@@ -23,7 +25,7 @@ func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64
 			}
 			freeBytes := scheduler.GetFreeBytes(c.state, server.ID, disk)
 			if reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID); reported.GetFileSystemDevice() != 0 {
-				key := fileSystem{hosts.GetHost(server.Host), reported.FileSystemDevice}
+				key := fileSystem{getDomain(server), hosts.GetHost(server.Host), reported.FileSystemDevice}
 				freeBytes = min(freeBytes, reported.FileSystemFreeBytes-min(reported.FileSystemFreeBytes, countedBytes[key]))
 				countedBytes[key] += freeBytes
 			}

@@ -19,7 +19,9 @@ const (
 func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 	totals, sums, settings := c.state.Totals(), c.getVolumeTotals(), c.state.Settings()
 	servers := c.state.Servers()
-	freeBytes, usableBytes := c.sumFreeBytes(servers)
+	freeBytes, _ := c.sumFreeBytes(servers, func(*metadata.Server) [2]string { return [2]string{} })
+	_, zoneBytes := c.sumFreeBytes(servers, func(server *metadata.Server) [2]string { return [2]string{server.Location.Zone} })
+	_, rackBytes := c.sumFreeBytes(servers, func(server *metadata.Server) [2]string { return [2]string{server.Location.Zone, server.Rack} })
 	status := &protocol.ClusterStatus{
 		LiveFileCount:       uint64(totals.LiveFileCount),
 		WritableVolumeCount: uint64(totals.VolumeCounts[metadata.Writable]),
@@ -48,7 +50,8 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 	successors := c.health.findSuccessors(servers)
 	for _, server := range servers {
 		described := c.describeServer(server)
-		described.ReplacedBy, described.UsableBytes = successors[server.ID], usableBytes[server.ID]
+		described.ReplacedBy = successors[server.ID]
+		described.UsableBytes, described.ZoneUsableBytes = rackBytes[server.ID], zoneBytes[server.ID]
 		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
 		for _, disk := range c.state.LastHeartbeat(server.ID).GetDisks() {

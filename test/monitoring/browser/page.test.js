@@ -153,7 +153,7 @@ test("tolerances count unavailable volumes, and are marked when stale; no tile i
 
 test("a zone shows its usable space, and the range of the ends of its maintenances", async () => {
   const { page } = await openChangedOverview((changed) => {
-    const rack = { ...changed.racks[0], zone: "east", readyCount: 0, unreachableCount: 0, maintenanceCount: 1, usableBytes: 1024, freeBytes: 4096 };
+    const rack = { ...changed.racks[0], zone: "east", readyCount: 0, unreachableCount: 0, maintenanceCount: 1, zoneUsableBytes: 1024, usableBytes: 2048, freeBytes: 4096 };
     changed.racks = [1800000000, 1800003600].map((endUnix) => ({ ...rack, maintenanceEndUnix: endUnix, lastMaintenanceEndUnix: endUnix }));
   });
   await page.getByText("2 in maintenance, ending from 2027-01-15T08:00:00Z to 2027-01-15T09:00:00Z").waitFor();

@@ -10,7 +10,7 @@ interface MetadataNode { index: number; address: string; revoked: boolean; chose
 interface IndexNode { address: string; state: string; cause: string; appliedSequence: number; version: string; zone: string }
 interface RackSummary {
   zone: string; rack: string; maintenanceCount: number; unreachableCount: number; isolatedCount: number; readyCount: number;
-  maintenanceEndUnix: number; lastMaintenanceEndUnix: number; capacityBytes: number; usableBytes: number;
+  maintenanceEndUnix: number; lastMaintenanceEndUnix: number; capacityBytes: number; usableBytes: number; zoneUsableBytes: number;
 }
 interface NodeReport {
   version: string; zone: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;

@@ -24,13 +24,13 @@ function createState(racks) {
   return createElement("b", unreachableCount + isolatedCount ? "failing" : maintenanceCount ? "warning" : "ok", parts.join(", ") || "ready");
 }
 
-/** @type {(name: Node | string, racks: RackSummary[], isCurrent: boolean) => (Node | string)[]} */
-function createCells(name, racks, isCurrent) {
+/** @type {(name: Node | string, racks: RackSummary[], isCurrent: boolean, freeField: keyof RackSummary) => (Node | string)[]} */
+function createCells(name, racks, isCurrent, freeField) {
   const readyCount = sumField(racks, "readyCount");
   const serverCount = readyCount + sumField(racks, "unreachableCount") + sumField(racks, "isolatedCount") + sumField(racks, "maintenanceCount");
   return [
     name, isCurrent ? createState(racks) : createElement("b", "unknown", "unknown"), `${isCurrent ? readyCount : "?"} of ${serverCount}`,
-    isCurrent ? formatBytes(sumField(racks, "usableBytes")) : "?", formatBytes(sumField(racks, "capacityBytes")),
+    isCurrent ? formatBytes(sumField(racks, freeField)) : "?", formatBytes(sumField(racks, "capacityBytes")),
   ];
 }
 
@@ -40,7 +40,7 @@ export function renderRacks({ racks, isCurrent }) {
   const zones = [...new Set(racks.map((rack) => rack.zone))];
   fillTable("racks", ["Zone or rack", "State", "Servers ready", "Free", "Capacity"], zones.flatMap((zone) => {
     const zoneRacks = racks.filter((rack) => rack.zone === zone);
-    const rackRows = zoneRacks.map((rack) => createCells((zone && `${zone}/`) + (rack.rack || "(no rack)"), [rack], isCurrent));
-    return zone ? [createCells(createElement("b", "", zone), zoneRacks, isCurrent), ...rackRows] : rackRows;
+    const rackRows = zoneRacks.map((rack) => createCells((zone && `${zone}/`) + (rack.rack || "(no rack)"), [rack], isCurrent, "usableBytes"));
+    return zone ? [createCells(createElement("b", "", zone), zoneRacks, isCurrent, "zoneUsableBytes"), ...rackRows] : rackRows;
   }));
 }
