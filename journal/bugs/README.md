@@ -265,3 +265,113 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A plain stream without a spool was sent as a form](plain-stream-sent-as-form.md)
 - [A rebuild forgot the mount points of a server without a mounted disk](rebuild-forgets-mount-points.md)
 - [A test corrupted an unused copy](test-corrupts-unused-copy.md)
+
+## Found before release 0.4.1
+
+- [With an `assign` token, an abandoned private file was never deleted](abandoned-private-file-stays.md)
+- [An admin command with several steps could refuse its own effect](admin-command-refused-its-own-steps.md)
+- [An assign token wrote into the index's archive](assign-token-writes-reserved-collection.md)
+- [An audit record was joined to a torn one, or skipped](audit-record-is-joined-or-skipped.md)
+- [A confirmation erased files that no backup had reported](backup-confirms-unreported-erasure.md)
+- [A backup erased the names of deleted objects before it reported their mass delete](backup-erases-names-before-report.md)
+- [A backup took a waived volume for deleted files](backup-erases-waived-volume.md)
+- [A backup failed on ordinary S3 stores](backup-gives-up-on-s3-store.md)
+- [A backup ignored the history of the name index](backup-ignores-index-history.md)
+- [A backup kept deleted files for good](backup-keeps-unnamed-objects.md)
+- [A backup copied nothing without the archive of the name index](backup-needs-index-archive.md)
+- [A backup succeeded without unknown volumes](backup-omits-unknown-volumes.md)
+- [A repair left a damaged object of an earlier state of the index](backup-repair-leaves-index-damage.md)
+- [A backup to an unmounted target succeeded](backup-to-unmounted-target.md)
+- [One bucket with large rules stopped the restore](bucket-configuration-blocks-restore.md)
+- [A caller's pool stayed collapsed after an outage](caller-pool-stays-collapsed.md)
+- [A client learned the other metadata nodes 10 s late](client-learns-members-late.md)
+- [A backward correction of the clocks stopped the index's archive](clock-correction-stops-index-work.md)
+- [A clock skew of 4 minutes failed uploads before their expiry](clock-skew-fails-uploads.md)
+- [A clock step on most index nodes expired objects early](clock-step-expires-objects.md)
+- [`admin compact` printed `Done.` while a disk had a deleted file, or never exited](compact-overlooks-content.md)
+- [A limited token probed another collection's private file](conditional-delete-probes-private-file.md)
+- [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
+- [One damaged object of the index stopped the whole restore](damaged-index-blocks-restore.md)
+- [`--deleted-since` changed expiries and versions](deleted-since-changes-files.md)
+- [A refused copy of a disk removed the original's journal on flash](disk-copy-removes-external-journal.md)
+- [After a migration and a rebuild, the ids of a dropped volume got 503 instead of 404](drop-erased-before-the-finalize.md)
+- [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
+- [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
+- [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
+- [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
+- [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
+- [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
+- [Full disks or a low max-file-size stopped the index's archive](full-disks-stop-index-archive.md)
+- [A gateway let caches keep expiring files](gateway-inherits-cache-age.md)
+- [The importer kept an outdated expiry, or none](import-keeps-outdated-expiry.md)
+- [The importer misread the shards of current SeaweedFS releases](import-misreads-contiguous-shards.md)
+- [The importer refused the chunked files of a private collection](import-refuses-private-chunks.md)
+- [The importer skipped overwrites once an import volume was dropped](import-skips-overwrite-after-dropped-volume.md)
+- [The importer switched a volume that still took deletes](import-switches-volume-that-takes-deletes.md)
+- [An importer's own deletes counted toward a mass delete](importer-deletes-counted-as-mass-delete.md)
+- [A backup that became incomplete still confirmed an erasure](incomplete-backup-confirms-erasure.md)
+- [One fault stopped the index's archive](index-archive-stops.md)
+- [The index's repair commands erased without evidence](index-erases-without-evidence.md)
+- [One wrong clock and two stopped nodes froze or advanced the index's time](index-time-follows-stale-reports.md)
+- [A write at the end of an index outage was backdated](index-write-is-backdated.md)
+- [A late copy of an admin command undid a later command](late-admin-command-undoes-later-one.md)
+- [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
+- [`ls --except` missed an id that follows digits](list-misses-id-after-digits.md)
+- [A lost disk joins a rebuild after a clock step](loss-epoch-after-a-clock-step.md)
+- [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
+- [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
+- [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
+- [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
+- [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
+- [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
+- [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
+- [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
+- [An import pass after a restore deleted 16.7 million keys in each volume](pass-after-restore-deleted-unused-keys.md)
+- [Release 0.3.0 ignored a pause of encoding](pause-of-encoding-is-ignored.md)
+- [A paused gateway took its prefetched ids for new](paused-gateway-uses-old-ids.md)
+- [A presigned copy emptied its target](presigned-copy-empties-target.md)
+- [A PUT during a restore replaced saved content](put-during-restore.md)
+- [A rebuild forgot the removed disks](rebuild-forgets-removed-disks.md)
+- [A rebuild from replaced servers serves deleted files](rebuild-from-replaced-servers.md)
+- [A rebuild could lose an acknowledged reservation of volume ids](rebuild-loses-reservation.md)
+- [An imported file with a recorded delete was reported as erased](recorded-delete-keeps-imported-file.md)
+- [An upload that got 401 was saved](refused-write-took-effect.md)
+- [A volume server exits after a rebuild](restart-after-rebuild-exits.md)
+- [A restart forgot that a shard was corrupt](restart-forgets-corrupt-shard.md)
+- [A restore cut the names that release 0.1.0 had stored](restore-cut-windows-paths.md)
+- [A restore brought deleted imported files back](restore-revives-imported-files.md)
+- [A restore revived revoked S3 access keys](restore-revives-revoked-access-keys.md)
+- [A restore took the state of an import volume that the source had lost](restore-took-lost-import-state.md)
+- [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
+- [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
+- [An idle gateway applied replaced CORS rules](s3-expired-cors-rules.md)
+- [A copy on full disks got the status 200](s3-failed-copy-got-200.md)
+- [A header disabled the signed hash of a presigned URL](s3-header-replaced-signed-hash.md)
+- [S3 accepted conditions and digests that it did not check](s3-ignored-conditions.md)
+- [XML bodies, listings and bucket configurations escaped a gateway's memory limit](s3-memory-outside-the-limit.md)
+- [S3 refused Terraform and older SDKs](s3-refused-ordinary-clients.md)
+- [Salvage exited with 0 although saved files were missing](salvage-exits-0-without-saved-files.md)
+- [Deleted files returned after a salvage and a waiver](salvage-omits-deletes.md)
+- [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
+- [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
+- [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
+- [A skipped map left an imported volume at 503](skipped-import-map.md)
+- [A long file was never restored over a slow link](slow-link-blocks-restore.md)
+- [A slow clock lowered the stated time of a file](slow-server-lowers-stated-time.md)
+- [A sparse copy of a disk hid all later garbage](sparse-copy-hides-garbage.md)
+- [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
+- [Two runbooks left a failing index and a healthy status](status-hides-failing-index.md)
+- [The status page contradicted the command and itself](status-page-contradictions.md)
+- [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
+- [A `Put` that returned `ErrTooLarge` took effect](too-large-put-takes-effect.md)
+- [A tus HEAD got 503 in an overload, and 507 at a quota](tus-head-refusal-restarted-uploads.md)
+- [tus ignored `Upload-Checksum`, and a 503 to `HEAD` restarted uploads](tus-ignored-checksums.md)
+- [Behind a proxy, a tus upload got a URL that did not work](tus-location-behind-a-proxy.md)
+- [A tus upload lost the collection or the expiry of its assign](tus-lost-the-class-of-its-assign.md)
+- [A repeated tus upload succeeded with the id of a deleted file](tus-returned-a-deleted-file.md)
+- [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
+- [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
+- [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
+- [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
+- [A waiver discarded an import's map although its stripe was intact](waiver-discarded-map-in-stripe.md)
+- [A waiver made the forwarded files of a private collection public](waiver-publishes-private-imported-files.md)
