@@ -2,12 +2,10 @@ package indexclient
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -17,42 +15,16 @@ import (
 const addressLifetime = 10 * time.Second
 
 // ErrNoIndex is the cause of an Unimplemented error.
-var ErrNoIndex = errors.New("the cluster has no name index: its metadata nodes run without --index")
+var ErrNoIndex = indexrpc.ErrNoIndex
 
 // Connect returns a client of the index nodes that the metadata nodes list. It shares their credentials.
 func Connect(metadata *rpc.Group) *Client {
 	return New(&discoveringTransport{metadata: metadata, nodes: GroupTransport{rpc.NewGroup(metadata.Pool(), nil)}})
 }
 
-// ListAddresses returns the addresses of the index nodes. While an index is being added, only some metadata nodes
-// have them, so ErrNoIndex needs the answer of each node that is reachable.
+// ListAddresses returns the addresses of the index nodes, or fails with ErrNoIndex.
 func ListAddresses(ctx context.Context, metadata *rpc.Group) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Promised)
-	defer cancel()
-	type reply struct {
-		addresses []string
-		err       error
-	}
-	nodes := metadata.Clients()
-	replies := make(chan reply, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			list, err := indexrpc.ListNodes.Call(ctx, node, &indexrpc.StatusRequest{})
-			replies <- reply{list.GetAddresses(), err}
-		}()
-	}
-	var err error
-	for range nodes {
-		switch next := <-replies; {
-		case len(next.addresses) > 0:
-			return next.addresses, nil
-		case next.err == nil || rpc.CodeOf(next.err) == rpc.Unimplemented:
-			err = rpc.Errorf(rpc.Unimplemented, "%w", ErrNoIndex)
-		case err == nil:
-			err = next.err
-		}
-	}
-	return nil, err
+	return indexrpc.ListAddresses(ctx, metadata)
 }
 
 // discoveringTransport keeps its last addresses while the metadata nodes are unreachable.

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -43,7 +42,7 @@ func (s *service) fetchIndexNodes(ctx context.Context, members []replog.MemberSt
 			memberAddresses = append(memberAddresses, member.Address)
 		}
 		// A member that does not answer is a problem of its own.
-		addresses, _ = indexclient.ListAddresses(ctx, rpc.NewGroup(s.environment.Peers, memberAddresses))
+		addresses, _ = indexrpc.ListAddresses(ctx, rpc.NewGroup(s.environment.Peers, memberAddresses))
 	}
 	nodes := make([]IndexNode, len(addresses))
 	var calls sync.WaitGroup
