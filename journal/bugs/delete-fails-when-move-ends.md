@@ -12,6 +12,8 @@
 
 **Also examined.** Deletes of imported files use the same function. Drops and erasures retry by themselves.
 
-**Test.** `TestDeleteSucceedsWithoutOneServerWhenAMoveEnds`.
+**Test.** `TestDeleteSucceedsWithoutOneServerWhenAMoveEnds`. Its first form failed about once in 70 runs: two polls of 100 ms, its own and the simulated dial's,
+could keep the source cut off beyond the delete's timeout of 700 ms, and 503 is then right. It also missed the bug in 11 of 12 runs, since the source had not yet learned of the move's end.
+It now restores the link as soon as the source has learned that, and fails in 20 of 20 runs without the fix.
 
 **Cost.** One barrier and one lookup for each refusal; unmeasured.
