@@ -69,3 +69,26 @@ The test now starts both steps just after a tick, with the same assertions. To l
 
 `TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced` required all moves to end within 40 s. In those runs, the rebuilt metadata had created volumes on the absent server before its replacement.
 Their moves wait for the minute in which their ids are good, and ended after 63 s. The test keeps the 40 s for every volume from before the rebuild, and then waits for the others.
+
+## The changes since 0.4.0
+
+A model that had written none of them read every changed or removed line of the tests, harnesses and make targets since `4c38ef50`.
+
+| Change that was weaker | Now |
+|---|---|
+| The harnesses of `test/fencing` and `test/simulation` set `outage-reads`, so one test there had the default | One seed in four has the default, and requires that no replica serves a file without the majority. `make test-default-reads` runs `test/fencing` with it |
+| The simulation accepted an unavailable file in the index's archive after every round | Only after the loss of two servers |
+| The simulation allowed late orphans in any round after a restore of the index | Only after a later round that can restart the metadata majority |
+| Four tests of a rebuild waived before their first read of a deleted file | They also read it before the waiver |
+| `TestPartThatARecoveryLacksIsNotTakenForDropped` required the refusal of a delete for an id without a file | The id has a saved file. That delete now takes effect although it gets 503, which the old test excluded and the promises allow |
+| Two tests of the limiter of deletes covered only the gateway's | They cover the volume server's too |
+| `TestSalvagesTheDisksOfEachRelease` accepted the missing catalog of 0.1.0 for every release | Only for 0.1.0 |
+| `TestTenMillionFilesOnOneServer` allowed 24 resident bytes a file after a crash before the seals, instead of 4 | The limit of 4 is back as an expected failure, beside the documented one. This was not run |
+
+| Still weaker | Reason |
+|---|---|
+| `TestCorruptNodeCompletesARestartedMajority` stops the corrupt node first | The old fault is [three failures of five](bugs/corrupt-index-node-test-race.md). Its own test requires service from four nodes, not three |
+| After a rebuild without two servers, saved files get 200 only after a waiver | [The intended answer changed](bugs/rebuild-from-replaced-servers.md) |
+| After an outage, the workload deletes an undecided id before it reads it | The [503 of a failed upload](../docs/confirmation.md#single-ids-that-wait) is open. A saved file still fails the check |
+| `TestPromises` runs only with `outage-reads` | It checks the reads of an outage. The other fault checks have the default |
+| The tests on modeled hard disks give each server a memory limit of 16 GiB | A pass has smaller batches under a lower limit, which they no longer cover |

@@ -1,5 +1,9 @@
 DISK_SEEDS ?= 200
 
+.PHONY: test-default-reads
+test-default-reads: ## Run test/fencing, whose servers otherwise set outage-reads, with that setting off
+	go test -count=1 -timeout=30m ./test/fencing -default-reads
+
 .PHONY: simulate-disks
 simulate-disks: ## Run DISK_SEEDS seeds, from SEED on, of moved, cloned and restored disks; a seed gives the same run every time
 	go test ./test/fencing -run TestRepeatableSeeds -v -timeout 0 -repeatable -seeds $(DISK_SEEDS) -first-seed $(SEED) $(DISK_FLAGS)

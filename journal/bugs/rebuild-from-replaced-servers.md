@@ -17,6 +17,8 @@ So did a rebuild from three servers whose loss was declared, which needed no fla
 
 **No fix.** Replica 4 joins and acknowledges a delete with replica 2. The metadata is restored to before server 4 registered, and replicas 1 and 3, which were down meanwhile, confirm the volume.
 In a second execution, the site loses power at the time of that backup, and server 2 stays down. Every running node has the same disk in both, and the second must be served. Assumption 2 of the fault model excludes the first.
+Refusing that delete until two of the old voters have it would only postpone the case: once repair has replaced replicas 1 and 3, a delete must get 202 without them.
+If server 4 had registered before the backup, it is down in the second execution too. A restart with two of a volume's replicas is promised however many other servers are down.
 A rebuild has the inventory to tell them apart, and a restart has none.
 
 **Tests.** `test/fencing/replaced_servers_test.go`.

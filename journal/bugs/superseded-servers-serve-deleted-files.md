@@ -31,7 +31,7 @@ Take any protocol in which the replicas of a volume, cut off from the log, answe
 3. In the third, the hosts lose power at that moment, and restart from their own disks. The client repeats the same delete.
 
 The delete gets 202 in the third, since deletes are promised after a power loss. The copies and the metadata nodes see the same in the second, so it gets 202 there too.
-The originals see the same in the first and the second, so R gets 200 after that 202. Only a bound on clocks, or an operator's true statement after every power loss, separates the executions, and each is a new assumption.
+The originals see the same in the first and the second, so R gets 200 after that 202. Only a bound on clocks, an identity of hosts that no copy shares, or an operator's true statement after every power loss separates the executions, and each is a new assumption.
 
 **Tests.** `TestSupersededServersServeNoDeletedFile`. `TestSupersededServersWithOutageReadsServeNoDeletedFile` is expected to fail.
 

@@ -69,6 +69,8 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RebuildWithoutStoppedServers()
 	s.waitForRefusal(outdated, "/"+unseen, "lacked two or more servers")
+	status, body := cluster.SendRequest(http.MethodGet, outdated.URL("/"+deleted), nil, "")
+	require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, status, body)
 	s.waitForRefusal(outdated, "/"+unused, "smalti admin accept-loss") // The absent former replicas may have it.
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+unused, "smalti admin accept-loss")
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")

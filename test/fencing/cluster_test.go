@@ -33,7 +33,10 @@ import (
 
 const clusterID = "simulated"
 
-var showsLogs = flag.Bool("logs", false, "print the logs of the nodes")
+var (
+	showsLogs        = flag.Bool("logs", false, "print the logs of the nodes")
+	usesDefaultReads = flag.Bool("default-reads", false, "leave outage-reads off in every test, and skip those that need it")
+)
 
 type cluster struct {
 	t                 *testing.T
@@ -95,6 +98,7 @@ func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap fu
 }
 
 func simulateWith(t *testing.T, seed uint64, diskCounts []int, options options, test func(c *cluster, servers []*server)) {
+	options.hasDefaultReads = options.hasDefaultReads || *usesDefaultReads
 	if options.bootstrap == nil {
 		options.bootstrap = metaserver.Bootstrap
 	}

@@ -24,6 +24,7 @@ func (c *cluster) expectAt(servers []*server, expectedStatus int, id string) {
 }
 
 func TestReadWithoutTheLogNeedsEveryReplica(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		ids, unusedID := c.saveFiles(2), c.assign()
 		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[1], "")
@@ -44,6 +45,7 @@ func TestReadWithoutTheLogNeedsEveryReplica(t *testing.T) {
 }
 
 func TestReplicaWithoutACopyRelaysWithoutTheLog(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		c.saveFiles(1)
 		id := c.assign()
@@ -60,6 +62,7 @@ func TestReplicaWithoutACopyRelaysWithoutTheLog(t *testing.T) {
 
 // The log commits the delete, and no replica learns of that.
 func TestDeleteThatOnlyALookupReportsIsNotServed(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		ids := c.saveFiles(2)
 		for _, s := range servers {
@@ -88,6 +91,7 @@ func TestTwoSupersededReplicasServeNoDeletedFile(t *testing.T) {
 }
 
 func TestClonesOfAllReplicasDeleteOnlyOnceTheOriginalsAreFenced(t *testing.T) {
+	skipWithDefaultReads(t)
 	for name, fenceOriginals := range map[string]func(c *cluster, originals []*server){
 		"an empty server starts at an address": func(c *cluster, originals []*server) {
 			c.powerOff(originals[0])
@@ -139,6 +143,7 @@ func TestClonesOfAllReplicasDeleteOnlyOnceTheOriginalsAreFenced(t *testing.T) {
 
 // The volumes are sealed, so nothing but the restart makes their replicas load the file states.
 func TestReadsWithoutTheLogFollowAPowerLossOfAllNodes(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		ids := c.saveFiles(2)
 		c.sealImmediately(ids[0])
@@ -154,6 +159,7 @@ func TestReadsWithoutTheLogFollowAPowerLossOfAllNodes(t *testing.T) {
 
 // The servers here never learn of the rebuilt log, as in the first moments after the command.
 func TestRebuildEndsTheReadsWithoutTheLog(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		id := c.saveFiles(1)[0]
 		time.Sleep(time.Second)
@@ -165,4 +171,10 @@ func TestRebuildEndsTheReadsWithoutTheLog(t *testing.T) {
 		c.cutFromMetadata(servers...)
 		c.expectAt(servers, http.StatusServiceUnavailable, id)
 	})
+}
+
+func skipWithDefaultReads(t *testing.T) {
+	if *usesDefaultReads {
+		t.Skip("needs outage-reads, which -default-reads turns off")
+	}
 }

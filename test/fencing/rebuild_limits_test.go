@@ -29,7 +29,9 @@ func TestSecondRebuildFindsTheMovesThatTheFirstMissed(t *testing.T) {
 		c.restartAll(stopped[2:], disks[2:])
 		require.NotContains(c.t, c.rebuildFromRunningServers().IncompleteVolumes, c.parseVolume(ids[0]))
 		time.Sleep(5 * time.Second)
-		c.acceptLoss(ids[0]) // The two sources of the moves are absent.
+		require.Subset(c.t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, c.listStatuses(ids[0], c.listServers()...))
+		c.requireRefusedEverywhere(ids[1]) // The two sources of the moves are absent.
+		c.acceptLoss(ids[0])
 		c.expectEverywhere(http.StatusNotFound, ids[0], "")
 		c.expectEverywhere(http.StatusOK, ids[1], ids[1])
 	})

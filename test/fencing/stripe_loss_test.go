@@ -68,6 +68,13 @@ func TestLostIndexReplicasAreRecreatedFromTheLog(t *testing.T) {
 		v.deleteFile(v.ids[5])
 		// The new catalogs have the tombstones from before the loss.
 		require.NotContains(v.t, v.recoverAfterPowerLoss().IncompleteVolumes, v.parseVolume(v.ids[0]))
+		for _, id := range v.ids {
+			status := http.StatusNotFound
+			if _, isLive := v.contents[id]; isLive {
+				status = http.StatusOK
+			}
+			require.Subset(v.t, []int{status, http.StatusServiceUnavailable}, v.listStatuses(id, v.listReplicaServers()...), id)
+		}
 		v.acceptLoss(v.ids[0]) // Other volumes still name the three lost disks.
 		v.requireFiles()
 	})
@@ -75,6 +82,7 @@ func TestLostIndexReplicasAreRecreatedFromTheLog(t *testing.T) {
 
 // Three replicas that are only cut off serve reads without the log, also from their caches.
 func TestRecreatedIndexReplicasRefuseDeletesUntilTheOldOnesAreFenced(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulateLargeStripe(t, func(v *sealedVolume) {
 		lost, oldServers := v.getState(), v.listReplicaServers()
 		v.cutFromMetadata(oldServers...)

@@ -60,6 +60,7 @@ func TestSupersededServersServeNoDeletedFile(t *testing.T) {
 }
 
 func TestSupersededServersWithOutageReadsServeNoDeletedFile(t *testing.T) {
+	skipWithDefaultReads(t)
 	checkSupersededReads(t, options{}, func(t *testing.T, statuses []int) {
 		knownbug.ExpectFailure(t, "With `outage-reads`, superseded servers can serve deleted files", `should not contain 200`, func(t require.TestingT) {
 			require.NotContains(t, statuses, http.StatusOK)

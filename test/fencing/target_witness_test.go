@@ -109,6 +109,7 @@ func TestRestoreUndoesNoDeleteThatATargetAcknowledged(t *testing.T) {
 						require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
 						c.recoverMetadata()
 						if test.isWitnessDraining { // The spare is a second absent server.
+							require.Subset(c.t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, c.listStatuses(id, c.listServers()...))
 							c.acceptLoss(id)
 						}
 					}

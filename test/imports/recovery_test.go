@@ -54,6 +54,9 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 		for index, servers := range [][]*cluster.Node{absent, present}[:min(2, 4-volume)] {
 			session := s.open(volume)
 			s.save(session, newNeedle(volume, uint64(index+1)), "content")
+			if volume == 1 && index == 0 {
+				s.save(session, newNeedle(1, 3), "content")
+			}
 			s.commit(session, volume != 2)
 			require.NoError(t, session.Close())
 			s.sealParts(volume)
@@ -64,7 +67,7 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	cluster.Stop(absent...)
 	s.rebuildMetadata()
 	s.requireRefusal(http.MethodGet, newNeedle(1, 2), "accept-loss") // The absent servers may have deleted it.
-	s.requireDeleteIsRefused(newNeedle(1, 3), "import volume")       // It may take effect, so it names no file.
+	s.requireDeleteIsRefused(newNeedle(1, 3), "import volume")       // It may take effect, so no later step reads that file.
 	s.requireRefusal(http.MethodGet, newNeedle(1, 1), "import volume")
 	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorIs(t, err, importclient.ErrPartUnavailable)

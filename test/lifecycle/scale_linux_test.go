@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // memoryLimits are the bytes of a volume server for each stored file, from docs/capacity.md.
@@ -39,7 +40,12 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 	}
 	t.Run("crash after the seals", func(t *testing.T) { requireMemoryPerFile(t, memoryLimits{4, 4}, (*fixture).waitForSeals) })
 	// A server that crashes keeps the commit marks of its unsealed volumes.
-	t.Run("crash before the seals", func(t *testing.T) { requireMemoryPerFile(t, memoryLimits{4 + 5, 4 + 20}, func(*fixture) {}) })
+	t.Run("crash before the seals", func(t *testing.T) {
+		residentPerFile := requireMemoryPerFile(t, memoryLimits{4 + 5, 4 + 20}, func(*fixture) {})
+		knownbug.ExpectFailure(t, "A server that crashes keeps the commit marks of its unsealed volumes", `is not less than "4"`, func(t require.TestingT) {
+			require.Less(t, residentPerFile, 4.0)
+		})
+	})
 }
 
 // waitForSeals waits until every full volume is sealed and verified, so that its replicas have no commit marks.
@@ -52,7 +58,7 @@ func (f *fixture) waitForSeals() {
 	time.Sleep(15 * time.Second) // No status shows when the catalog has stored the verifications.
 }
 
-func requireMemoryPerFile(t *testing.T, limits memoryLimits, prepareCrash func(*fixture)) {
+func requireMemoryPerFile(t *testing.T, limits memoryLimits, prepareCrash func(*fixture)) (residentPerFile float64) {
 	// A file takes 100 bytes with its header and index entry, so 7,000 fill a volume.
 	f := startFixture(t, cluster.Options{VolumeSize: "700KB", DiskSize: "4GiB"})
 	node := f.VolumeServers[0]
@@ -102,4 +108,5 @@ func requireMemoryPerFile(t *testing.T, limits memoryLimits, prepareCrash func(*
 	t.Logf("per file, the live heap grows by %.2f bytes and resident memory by %.2f", heapPerFile, residentPerFile)
 	require.Less(t, heapPerFile, limits.liveHeap)
 	require.Less(t, residentPerFile, limits.resident)
+	return residentPerFile
 }

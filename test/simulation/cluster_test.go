@@ -108,7 +108,7 @@ func (s *simulation) startVolumeServer(m *machine) {
 		environment.Zone = m.zone
 		server, err := volumeserver.New(volumeserver.Config{
 			ClusterID: clusterID, Address: m.address, Rack: m.rack, MetadataAddresses: s.metadataAddresses,
-			FileSystem: system, Directories: directories, DiskCapacity: 1 << 30, ReadCacheSize: 1 << 20, OutageReads: true,
+			FileSystem: system, Directories: directories, DiskCapacity: 1 << 30, ReadCacheSize: 1 << 20, OutageReads: s.hasOutageReads(),
 		}, environment)
 		return gateway.WrapSubmit(server, s.metadataAddresses, environment), err
 	}

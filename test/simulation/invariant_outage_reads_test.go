@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -18,8 +19,11 @@ const settleTime = 2 * time.Second
 
 var _ = register(&rarePaths, rarePath{name: "the replicas decide a read without the log", counter: "smalti_volume_peer_reads_total"})
 
+// hasOutageReads returns false, the default of the volume servers, in one seed of four.
+func (s *simulation) hasOutageReads() bool { return rand.New(rand.NewPCG(s.seed, 503)).IntN(4) != 0 }
+
 // While no majority of the metadata nodes answers, every volume whose replicas run and do not change is readable at each
-// replica, through the Go client, and through a gateway that has looked up no volume.
+// replica, through the Go client, and through a gateway that has looked up no volume. Without outage-reads, no replica serves a file.
 var _ = register(&invariants, invariant{name: "Outage reads", checkAfterConvergence: func(s *simulation) error {
 	if !harness.IsDeterministic || !s.drawOneIn(3) || !s.isFinalized() {
 		return nil
@@ -34,7 +38,13 @@ var _ = register(&invariants, invariant{name: "Outage reads", checkAfterConverge
 	failures := map[uint32]error{}
 	files := filterElements(s.files, func(f *file) bool { return !f.isImported && f.savedContent != nil && f.mayBeDeleted == f.isDeleted })
 	_ = s.visitFiles(drawSubset(s, files, 64), func(f *file) error {
-		if replicas := replicasBefore[f.volume]; replicas != nil {
+		switch replicas := replicasBefore[f.volume]; {
+		case replicas == nil:
+		case !s.hasOutageReads():
+			if a := s.readFile(f, drawElement(s, replicas)); a.isSuccess() {
+				s.failf("Outage reads: a replica without outage-reads serves a file without the metadata majority: %v", a)
+			}
+		default:
 			a := s.readFile(f, drawElement(s, append([]string{goClientRoute, gatewayAddress}, replicas...)))
 			if !a.isSuccess() && (a.status != http.StatusNotFound || !f.isDeleted) {
 				failures[f.volume] = errors.New(a.String())

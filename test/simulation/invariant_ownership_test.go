@@ -123,6 +123,9 @@ func (s *simulation) waitUntilArchived() {
 		if point.HistoryID != current.State.HistoryId || point.Sequence < current.Sequence {
 			return errors.Join(fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence), err)
 		}
-		return nil
+		if s.index.mayHaveLostFiles { // Files of the archive may be among them.
+			return nil
+		}
+		return err
 	})
 }

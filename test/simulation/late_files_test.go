@@ -15,6 +15,8 @@ import (
 // So a later audit may find one orphan for each file that was uploaded before firstTime, and saved after the previous audit.
 type restoreAudit struct {
 	firstTime time.Time
+	// hasLaterOutage is set if a round between firstTime and this audit was more severe than tolerated.
+	hasLaterOutage bool
 	// liveFiles has the files of the index's collections before the previous audit.
 	liveFiles map[fileid.ID]bool
 }
@@ -32,6 +34,9 @@ func (s *simulation) listIndexFiles() (ids []fileid.ID) {
 
 // countLateFiles returns the number of orphans that an audit may find. It includes unreadable files, and those stamped by a stepped clock.
 func (s *simulation) countLateFiles(previous *restoreAudit) (lateCount uint64) {
+	if !s.index.restoreAudit.hasLaterOutage {
+		return 0
+	}
 	for _, id := range s.listIndexFiles() {
 		if previous.liveFiles[id] {
 			continue
@@ -60,7 +65,7 @@ func (s *simulation) beginRestoreAudit() (previous *restoreAudit) {
 	}
 	next := &restoreAudit{firstTime: time.Now(), liveFiles: map[fileid.ID]bool{}}
 	if !s.index.hasUnauditedRestore {
-		next.firstTime = previous.firstTime
+		next.firstTime, next.hasLaterOutage = previous.firstTime, previous.hasLaterOutage || s.round.severity > tolerated
 	}
 	for _, id := range s.listIndexFiles() {
 		next.liveFiles[id] = true

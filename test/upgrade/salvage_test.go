@@ -38,7 +38,11 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 				var record salvage.Record
 				require.NoError(t, json.Unmarshal([]byte(line), &record))
 				if record.State == salvage.Incomplete {
-					require.Regexp(t, `\.index: file does not exist|no record of a clean shutdown|release 0\.1\.0 has no catalog`, record.Error)
+					causes := `\.index: file does not exist|no record of a clean shutdown`
+					if strings.Contains(archive, "0.1.0") {
+						causes += `|release 0\.1\.0 has no catalog`
+					}
+					require.Regexp(t, causes, record.Error)
 				} else {
 					records[[2]uint32{record.Volume, record.Key}] = record
 				}

@@ -43,10 +43,22 @@ func TestPurgeSlowsDownWithTheDurationOfADelete(t *testing.T) {
 	}
 }
 
+func runWithEachDeleteLimiter(t *testing.T, test func(*testing.T, *Controller, *DeleteLimiter)) {
+	for name, newLimiter := range map[string]func(*Controller) *DeleteLimiter{
+		"gateway":       func(c *Controller) *DeleteLimiter { return c.NewGatewayDeleteLimiter(testDeleteLimit, nil) },
+		"volume server": func(c *Controller) *DeleteLimiter { return c.NewVolumeDeleteLimiter(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestController()
+				test(t, c, newLimiter(c))
+			})
+		})
+	}
+}
+
 func TestWaitingDeletesDelayNoOtherRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestController()
-		limiter := c.NewGatewayDeleteLimiter(testDeleteLimit, nil)
+	runWithEachDeleteLimiter(t, func(t *testing.T, c *Controller, limiter *DeleteLimiter) {
 		var deletes outcomes
 		for _, conn := range c.beginRequests(t, minRequestLimit) {
 			deletes.startDelete(conn.NewContext(t.Context()), limiter, 10*time.Millisecond)
@@ -61,8 +73,7 @@ func TestWaitingDeletesDelayNoOtherRequest(t *testing.T) {
 }
 
 func TestDeletesThatHangBlockNoOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newTestController().NewGatewayDeleteLimiter(testDeleteLimit, nil)
+	runWithEachDeleteLimiter(t, func(t *testing.T, _ *Controller, limiter *DeleteLimiter) {
 		var deletes outcomes
 		for range 1000 {
 			deletes.startDelete(t.Context(), limiter, time.Minute)
