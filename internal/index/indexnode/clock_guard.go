@@ -2,10 +2,12 @@ package indexnode
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -15,6 +17,9 @@ const (
 	// witnessInterval is how long a wall clock stays refuted before the witnesses are asked again.
 	witnessInterval = 5 * time.Second
 )
+
+// ErrClocksUnsupported is the result of Config.HaveClocksReached if the hosts run a release that does not report its clock.
+var ErrClocksUnsupported = errors.New("at least half of the volume servers that answer run a release that does not report its clock")
 
 // clockReading has both clocks of a node. monotonic has an arbitrary origin.
 type clockReading struct {
@@ -43,15 +48,20 @@ func (g *clockGuard) chooseTime(
 	isTrusted := step.Abs() <= maxClockStep
 	if !isTrusted && now.monotonic >= g.refutedUntil {
 		// The clock may have been corrected, or the host stopped or suspended. The witnesses are then not on the side that it came from.
-		boundary := now.wall.Add(maxClockStep)
+		tolerance := auth.MaxClockSkew
+		if canExtrapolate { // Of the two times, the one that is nearer to the witnesses is reported.
+			tolerance = min(tolerance, step.Abs()/2)
+		}
+		boundary := now.wall.Add(tolerance)
 		if step > 0 {
-			boundary = now.wall.Add(-maxClockStep)
+			boundary = now.wall.Add(-tolerance)
 		}
 		isReached, err := hasReached(ctx, boundary)
-		if err != nil {
+		isUnsupported := errors.Is(err, ErrClocksUnsupported) // It must not stop the index during an upgrade.
+		if err != nil && !isUnsupported {
 			return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes have moved by %v, which needs a volume server's confirmation: %v", step, err)
 		}
-		if isTrusted = isReached == (step > 0); !isTrusted {
+		if isTrusted = isUnsupported || isReached == (step > 0); !isTrusted {
 			g.refutedUntil = now.monotonic + witnessInterval
 		}
 	}
@@ -60,7 +70,7 @@ func (g *clockGuard) chooseTime(
 		g.trusted = now
 		return now.wall, nil
 	case !canExtrapolate:
-		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes differ by over %v from those of the volume servers", maxClockStep)
+		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes differ by over %v from those of the volume servers", auth.MaxClockSkew)
 	default:
 		return expected, nil
 	}

@@ -26,6 +26,11 @@ func TestClockStepEntersTheLogOnlyWithWitnesses(t *testing.T) {
 		"a step without an answer is refused":        {first, {2 * time.Second, time.Hour, time.Second, 0, 0}},
 		"an outage of the peers needs no witness":    {first, {time.Hour, time.Hour, time.Second, 0, time.Hour}},
 		"a start after an outage counts":             {{time.Second, time.Hour, 0, time.Hour, time.Hour}},
+		"a start permits witnesses that are behind":  {{time.Second, 65 * time.Second, 0, -230 * time.Second, 65 * time.Second}},
+		"a start permits witnesses that are ahead":   {{time.Second, time.Second, time.Hour, 5 * time.Minute, time.Second}},
+		"a start refuses a skew over the limit":      {{time.Second, time.Hour, 0, 54 * time.Minute, 0}},
+		"a suspension counts with skewed witnesses":  {first, {2 * time.Second, time.Hour, time.Second, 56 * time.Minute, time.Hour}},
+		"a wrong step of 3 minutes is ignored":       {first, {2 * time.Second, 3 * time.Minute, time.Second, 2 * time.Second, 2 * time.Second}},
 		"a start with a wrong clock reports nothing": {{time.Second, year, 0, time.Second, 0}, {2 * time.Second, 2 * time.Second, 0, 0, 2 * time.Second}},
 	} {
 		var guard clockGuard
@@ -42,5 +47,16 @@ func TestClockStepEntersTheLogOnlyWithWitnesses(t *testing.T) {
 				require.Equal(t, s.expected, reported.Sub(origin), "%s, step %d", name, index)
 			}
 		}
+	}
+}
+
+func TestVolumeServersOfAnEarlierReleaseRefuteNoClock(t *testing.T) {
+	now := clockReading{time.Unix(1_800_000_000, 0), time.Second}
+	for _, logTimeLead := range []time.Duration{time.Hour, -time.Hour} {
+		var guard clockGuard
+		reported, err := guard.chooseTime(t.Context(), now, now.wall.Add(logTimeLead),
+			func(context.Context, time.Time) (bool, error) { return false, ErrClocksUnsupported })
+		require.NoError(t, err)
+		require.Equal(t, now.wall, reported)
 	}
 }

@@ -9,10 +9,11 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// haveClocksReached reports whether at least half of the volume servers that answer have reached minTime.
+// haveClocksReached reports whether at least half of the volume servers that report their clock have reached minTime.
 // Unlike the metadata nodes, those usually run on other hosts than the index.
 func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
@@ -22,18 +23,20 @@ func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool
 		return false, err
 	}
 	var (
-		calls                     sync.WaitGroup
-		answerCount, reachedCount atomic.Int64
+		calls                                          sync.WaitGroup
+		answerCount, reachedCount, earlierReleaseCount atomic.Int64
 	)
 	for _, address := range servers.Addresses {
 		calls.Go(func() {
 			reading, err := protocol.ReadClock.Call(ctx, s.peers.Client(address), new(protocol.Empty))
-			isEarlierRelease := rpc.CodeOf(err) == rpc.Unimplemented // It must not stop the index during an upgrade.
+			isEarlierRelease := rpc.CodeOf(err) == rpc.Unimplemented
 			if err != nil && !isEarlierRelease {
 				return
 			}
 			answerCount.Add(1)
-			if isEarlierRelease || !time.Unix(0, reading.UnixNanoseconds).Before(minTime) {
+			if isEarlierRelease {
+				earlierReleaseCount.Add(1)
+			} else if !time.Unix(0, reading.UnixNanoseconds).Before(minTime) {
 				reachedCount.Add(1)
 			}
 		})
@@ -42,5 +45,9 @@ func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool
 	if len(servers.Addresses) > 0 && answerCount.Load() == 0 {
 		return false, fmt.Errorf("none of the %d volume servers answers", len(servers.Addresses))
 	}
-	return 2*reachedCount.Load() >= answerCount.Load(), nil
+	readingCount := answerCount.Load() - earlierReleaseCount.Load()
+	if earlierReleaseCount.Load() >= max(readingCount, 1) {
+		return false, indexnode.ErrClocksUnsupported
+	}
+	return 2*reachedCount.Load() >= readingCount, nil
 }
