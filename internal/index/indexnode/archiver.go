@@ -26,7 +26,7 @@ const (
 	// reserveSegmentBytes is the size of a segment after one has found no space. Only small files may use the disks' reserve.
 	reserveSegmentBytes = 64 << 10
 	// The archiver lists the archive again after this many steps, and so fills the gap that a lost file leaves.
-	stepsPerListing    = 60
+	stepsPerListing    = 4
 	archiveStepTimeout = 5 * time.Minute
 	// pruneTimeout keeps an obsolete file that is unavailable from delaying the next segment.
 	pruneTimeout = 3 * time.Second
@@ -75,6 +75,8 @@ func (r *replica) runArchiver(ctx context.Context) (err error) {
 		defer cancel()
 		r.archiveStatus.addSample(state)
 		err := a.runStep(ctx, state)
+		// Without a gap, segments advance the restore point while a checkpoint waits for space.
+		r.archiveStatus.recordOutOfSpace(rpc.CodeOf(err) == rpc.NoSpace && (a.hasGap || a.hasPendingChanges))
 		if r.archiveStatus.recordError(err); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 			r.node.config.Logger.Warn("archiving the index failed, and will be repeated", "error", err)
 		}
@@ -129,12 +131,14 @@ func (a *archiver) hasWorkingPredecessor(ctx context.Context, state *schema.Stat
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.LastStep)
 	defer cancel()
+	isPeerOutOfSpace := false
 	for _, peer := range node.listPeers(ctx) {
 		other := peer.status.Archiver
 		if other == nil {
 			continue
 		}
 		a.replica.archiveStatus.recordArchived(other.ArchivedSequence)
+		isPeerOutOfSpace = isPeerOutOfSpace || other.IsOutOfSpace
 		successTime := time.Now().Add(-time.Duration(other.SuccessAgeMs) * time.Millisecond)
 		// A node without a majority succeeds too, but only with the commands that it has.
 		isPredecessor := int(peer.status.NodeIndex) < node.config.NodeIndex && peer.status.Phase == indexrpc.NodeStatus_SERVING
@@ -142,6 +146,7 @@ func (a *archiver) hasWorkingPredecessor(ctx context.Context, state *schema.Stat
 			a.predecessorTime = successTime
 		}
 	}
+	a.replica.archiveStatus.recordPeerOutOfSpace(isPeerOutOfSpace)
 	interval := max(getMaintenanceInterval(state), minTakeoverInterval)
 	return rank > 0 && time.Since(a.predecessorTime) < time.Duration(rank)*interval+interval/2
 }

@@ -24,7 +24,7 @@ const (
 // committed the file's tombstone, which also refuses an upload that is still running.
 //
 // A file waits until a restore point has its due time, and so the command that made it garbage. Otherwise a
-// restore would bring back its name.
+// restore would bring back its name. It does not wait for a restore point that lacks space, which only deletes can free.
 func (r *replica) collectGarbage(ctx context.Context, _ *schema.State) error {
 	var (
 		last          *schema.Garbage
@@ -45,8 +45,8 @@ func (r *replica) collectGarbage(ctx context.Context, _ *schema.State) error {
 			r.recordGarbageLag(state, entries)
 		}
 		if r.node.config.Archive != nil {
-			archivedTimeMs := r.archiveStatus.getArchivedTimeMs()
-			entries = slices.DeleteFunc(entries, func(entry *schema.Garbage) bool { return entry.DueTimeMs > archivedTimeMs })
+			maxDueTimeMs := r.archiveStatus.getMaxDueTimeMs()
+			entries = slices.DeleteFunc(entries, func(entry *schema.Garbage) bool { return entry.DueTimeMs > maxDueTimeMs })
 		}
 		if len(entries) == 0 || ctx.Err() != nil {
 			return nil
