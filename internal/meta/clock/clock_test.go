@@ -10,8 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
+
+// startThreeOfFiveNodes returns the Quorum of the last node. offsets are added to the clocks.
+func startThreeOfFiveNodes(t *testing.T, offsets *[3]atomic.Int64) (quorum *Quorum) {
+	network, members := harness.NewNetwork(1), []string{"node0:1", "node1:1", "node2:1", "node3:1", "node4:1"}
+	for index := range offsets {
+		endpoint := network.Listen(members[index])
+		t.Cleanup(func() { endpoint.Close() })
+		listener, err := endpoint.OpenListener()
+		require.NoError(t, err)
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+		t.Cleanup(server.Close)
+		peers := rpc.NewPool(rpc.Dialer{ClusterID: "test", Connect: endpoint.Connect})
+		t.Cleanup(peers.Close)
+		quorum = NewQuorum(server, peers, func() []string { return members }, func() time.Time {
+			return time.Now().Add(time.Duration(offsets[index].Load()))
+		})
+		go func() { _ = http.Serve(listener, server) }()
+	}
+	return quorum
+}
 
 func TestBoundsWithTwoSilentNodes(t *testing.T) {
 	for _, test := range []struct {
@@ -25,23 +46,8 @@ func TestBoundsWithTwoSilentNodes(t *testing.T) {
 		{offsets: [3]time.Duration{-time.Hour, -time.Hour}, earliest: -time.Hour},
 	} {
 		harness.RunBubble(t, 1, func(t *testing.T) {
-			network, members := harness.NewNetwork(1), []string{"node0:1", "node1:1", "node2:1", "node3:1", "node4:1"}
 			var offsets [3]atomic.Int64
-			var quorum *Quorum
-			for index := range offsets {
-				endpoint := network.Listen(members[index])
-				t.Cleanup(func() { endpoint.Close() })
-				listener, err := endpoint.OpenListener()
-				require.NoError(t, err)
-				server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
-				t.Cleanup(server.Close)
-				peers := rpc.NewPool(rpc.Dialer{ClusterID: "test", Connect: endpoint.Connect})
-				t.Cleanup(peers.Close)
-				quorum = NewQuorum(server, peers, func() []string { return members }, func() time.Time {
-					return time.Now().Add(time.Duration(offsets[index].Load()))
-				})
-				go func() { _ = http.Serve(listener, server) }()
-			}
+			quorum := startThreeOfFiveNodes(t, &offsets)
 			go func() { _ = quorum.Run(t.Context()) }()
 			time.Sleep(time.Second / 2)
 			for index, offset := range test.offsets {
@@ -54,4 +60,18 @@ func TestBoundsWithTwoSilentNodes(t *testing.T) {
 			require.WithinDuration(t, time.Now().Add(test.latest), bounds.Latest, time.Second, fmt.Sprint(test.offsets))
 		})
 	}
+}
+
+// Every lifetime starts at the latest bound.
+func TestOneFastClockLeavesTheLatestBoundOfARestartedNodeRight(t *testing.T) {
+	harness.RunBubble(t, 1, func(t *testing.T) {
+		var offsets [3]atomic.Int64
+		offsets[0].Store(int64(4 * time.Minute))
+		bounds, err := startThreeOfFiveNodes(t, &offsets).ReadBounds(t.Context())
+		require.NoError(t, err)
+		timeError := time.Until(bounds.Latest)
+		knownbug.ExpectFailure(t, "Lifetimes are inexact while the metadata's time is uncertain", `is not less than "1m0s"`, func(t require.TestingT) {
+			require.Less(t, timeError, time.Minute)
+		})
+	})
 }
