@@ -927,6 +927,13 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.UnprovenSinceRecovery != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnprovenSinceRecovery))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MayLackDeletes {
 		i--
 		if m.MayLackDeletes {
@@ -3748,6 +3755,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.MayLackDeletes {
 		n += 3
+	}
+	if m.UnprovenSinceRecovery != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnprovenSinceRecovery))
 	}
 	if m.Class != nil {
 		l = m.Class.SizeVT()
@@ -7290,6 +7300,25 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackDeletes = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenSinceRecovery", wireType)
+			}
+			m.UnprovenSinceRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenSinceRecovery |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -15729,6 +15758,25 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackDeletes = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenSinceRecovery", wireType)
+			}
+			m.UnprovenSinceRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenSinceRecovery |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

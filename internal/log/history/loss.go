@@ -19,6 +19,11 @@ func (x *Position) NewLossEpoch(now time.Time) uint64 {
 	return max(x.GetLossEpoch()+1, (uint64(x.GetRecoveryCount())+1)<<epochTimeBits+seconds)
 }
 
+// IsDeclaredSinceRecovery reports whether lossEpoch, a result of NewLossEpoch or 0, is from a log with at least recoveryCount.
+func IsDeclaredSinceRecovery(lossEpoch uint64, recoveryCount uint32) bool {
+	return lossEpoch>>epochTimeBits > uint64(recoveryCount)
+}
+
 // GetRequiredLossEpoch returns the minimum epoch as of x, which may be nil.
 func (x *Position) GetRequiredLossEpoch() uint64 {
 	return max(x.GetMinLossEpoch(), uint64(x.GetLossRecoveryCount()))

@@ -54,8 +54,9 @@ type Volume struct {
 	// MayLackFiles and DisputedKeys are as in protocol.Volume.
 	MayLackFiles bool
 	DisputedKeys []uint32
-	// IsWaived and MayLackDeletes are as in protocol.Volume.
+	// IsWaived, MayLackDeletes and UnprovenSinceRecovery are as in protocol.Volume.
 	IsWaived, MayLackDeletes bool
+	UnprovenSinceRecovery    uint32
 	// ClearedVoters has bit i set if the initial voter with id i was removed, and has reported having no
 	// uncommitted copy or was waived. It is 0 below cluster version 4.
 	ClearedVoters uint32

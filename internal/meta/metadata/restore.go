@@ -249,7 +249,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
-		IsWaived: record.IsWaived, MayLackDeletes: record.MayLackDeletes, ClearedVoters: record.ClearedVoters,
+		IsWaived: record.IsWaived, MayLackDeletes: record.MayLackDeletes, UnprovenSinceRecovery: record.UnprovenSinceRecovery, ClearedVoters: record.ClearedVoters,
 		Class: collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: cloneMembership(record.Membership),
 	}
 	for _, retained := range record.RetainedKeys {

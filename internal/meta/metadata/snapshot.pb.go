@@ -1291,11 +1291,13 @@ type OrderedVolumeRecord struct {
 	Import           *protocol.ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	// These two are set from cluster version 5 on.
+	MayLackDeletes        bool   `protobuf:"varint,20,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
+	UnprovenSinceRecovery uint32 `protobuf:"varint,21,opt,name=unproven_since_recovery,json=unprovenSinceRecovery,proto3" json:"unproven_since_recovery,omitempty"`
 	// These three are set from cluster version 4 on.
-	IsWaived       bool                  `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
-	MayLackDeletes bool                  `protobuf:"varint,20,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
-	ClearedVoters  uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
-	RetainedKeys   []*RetainedKeysRecord `protobuf:"bytes,19,rep,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
+	IsWaived      bool                  `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	ClearedVoters uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
+	RetainedKeys  []*RetainedKeysRecord `protobuf:"bytes,19,rep,name=retained_keys,json=retainedKeys,proto3" json:"retained_keys,omitempty"`
 	// So are these two.
 	Class       *protocol.VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
 	ExpiryMarks []*protocol.ExpiryMark `protobuf:"bytes,51,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
@@ -1448,16 +1450,23 @@ func (x *OrderedVolumeRecord) GetFormat() uint32 {
 	return 0
 }
 
-func (x *OrderedVolumeRecord) GetIsWaived() bool {
+func (x *OrderedVolumeRecord) GetMayLackDeletes() bool {
 	if x != nil {
-		return x.IsWaived
+		return x.MayLackDeletes
 	}
 	return false
 }
 
-func (x *OrderedVolumeRecord) GetMayLackDeletes() bool {
+func (x *OrderedVolumeRecord) GetUnprovenSinceRecovery() uint32 {
 	if x != nil {
-		return x.MayLackDeletes
+		return x.UnprovenSinceRecovery
+	}
+	return 0
+}
+
+func (x *OrderedVolumeRecord) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
 	}
 	return false
 }
@@ -2295,7 +2304,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xa0\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xd8\n" +
 	"\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
@@ -2313,9 +2322,10 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x10unconfirmed_keys\x18\x10 \x03(\rR\x0funconfirmedKeys\x124\n" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\x12\x1b\n" +
-	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12(\n" +
-	"\x10may_lack_deletes\x18\x14 \x01(\bR\x0emayLackDeletes\x12%\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x12(\n" +
+	"\x10may_lack_deletes\x18\x14 \x01(\bR\x0emayLackDeletes\x126\n" +
+	"\x17unproven_since_recovery\x18\x15 \x01(\rR\x15unprovenSinceRecovery\x12\x1b\n" +
+	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12%\n" +
 	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\x12H\n" +
 	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\x122\n" +
 	"\x05class\x182 \x01(\v2\x1c.smalti.protocol.VolumeClassR\x05class\x12>\n" +

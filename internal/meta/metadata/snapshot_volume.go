@@ -110,7 +110,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		Stripe: encodeStripeRecord(&e.stripes[0], volume.Stripe), PendingStripe: encodeStripeRecord(&e.stripes[1], volume.PendingStripe),
 		NextStripe: volume.NextStripe, CoolingStartUnix: volume.CoolingStartUnix, IsEncodingRequested: volume.IsEncodingRequested,
 		AttemptCount: volume.AttemptCount, AttemptTimeUnix: volume.AttemptTimeUnix,
-		IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes, ClearedVoters: volume.ClearedVoters,
+		IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes, UnprovenSinceRecovery: volume.UnprovenSinceRecovery, ClearedVoters: volume.ClearedVoters,
 		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
 	for _, id := range volume.ListUnclearedVoters() {

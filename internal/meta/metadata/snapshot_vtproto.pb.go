@@ -1293,6 +1293,13 @@ func (m *OrderedVolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.UnprovenSinceRecovery != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnprovenSinceRecovery))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MayLackDeletes {
 		i--
 		if m.MayLackDeletes {
@@ -2544,6 +2551,9 @@ func (m *OrderedVolumeRecord) SizeVT() (n int) {
 	}
 	if m.MayLackDeletes {
 		n += 3
+	}
+	if m.UnprovenSinceRecovery != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnprovenSinceRecovery))
 	}
 	if m.Class != nil {
 		if size, ok := interface{}(m.Class).(interface {
@@ -5947,6 +5957,25 @@ func (m *OrderedVolumeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackDeletes = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenSinceRecovery", wireType)
+			}
+			m.UnprovenSinceRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenSinceRecovery |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -10758,6 +10787,25 @@ func (m *OrderedVolumeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackDeletes = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenSinceRecovery", wireType)
+			}
+			m.UnprovenSinceRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenSinceRecovery |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

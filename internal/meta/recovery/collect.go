@@ -57,8 +57,8 @@ func computeInParallel(count int, compute func(index int)) {
 
 func (p *planner) newEvidence(id uint32, reports []*protocol.Evidence) Evidence {
 	evidence := Evidence{
-		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, HasDeclaredLoss: p.cluster.Loss.GetMinEpoch() > 0,
-		HasEveryServer: p.hasEveryServer, MayLackDeletes: p.mayLackDeletes,
+		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, MinLossEpoch: p.cluster.Loss.GetMinEpoch(),
+		HasEveryServer: p.hasEveryServer, MayLackDeletes: p.mayLackDeletes, RecoveryCount: p.recoveryCount,
 		HasDiverged: func(report, other *protocol.Evidence) bool {
 			origin := p.origins[report]
 			return origin != nil && origin.divergedSources[p.origins[other]]

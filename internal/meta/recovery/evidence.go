@@ -20,8 +20,10 @@ type Evidence struct {
 	HasEveryServer bool
 	// MayLackDeletes is set if enough servers are absent to be the only ones with an acknowledged delete.
 	MayLackDeletes bool
-	// HasDeclaredLoss is set if a source knows of a declaration of loss.
-	HasDeclaredLoss bool
+	// MinLossEpoch is that of the last declaration of loss that a source knows, or 0.
+	MinLossEpoch uint64
+	// RecoveryCount is that of the rebuilt log.
+	RecoveryCount uint32
 	// HasDiverged reports whether the source of other has seen commands that the history of report's source lacks.
 	HasDiverged func(report, other *protocol.Evidence) bool
 	// Comparison has the copies that PlanComparison asks for.

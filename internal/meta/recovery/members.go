@@ -7,6 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
 // This file has the replicas of a merged volume. A rebuild removes no member: an absent one may be the
@@ -97,7 +98,7 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 		return true
 	case v.hasEveryFormerDisk():
 		return false
-	case !evidence.HasEveryServer, v.MayLackFiles && evidence.HasDeclaredLoss: // A declaration makes the sources forget the absent disks.
+	case !evidence.HasEveryServer, v.MayLackFiles && evidence.MinLossEpoch > 0: // A declaration makes the sources forget the absent disks.
 		return true
 	case v.IsWaived, v.hasAllSavedKeys:
 		return false
@@ -114,8 +115,18 @@ func (v *MergedVolume) mayLackDeletes(evidence Evidence) bool {
 	if !hasFiles && v.Stripe == nil && v.Import == nil {
 		return false
 	}
-	// A declaration makes the sources forget the servers that an earlier rebuild lacked.
-	return evidence.MayLackDeletes || v.MayLackDeletes && evidence.HasDeclaredLoss
+	// A declaration makes the sources forget the servers that the rebuilds before it lacked.
+	return evidence.MayLackDeletes || v.MayLackDeletes && history.IsDeclaredSinceRecovery(evidence.MinLossEpoch, v.UnprovenSinceRecovery)
+}
+
+// updateMayLackDeletes replaces MayLackDeletes and UnprovenSinceRecovery of the newest description with those of the rebuilt volume.
+func (v *MergedVolume) updateMayLackDeletes(evidence Evidence) {
+	switch {
+	case !v.mayLackDeletes(evidence):
+		v.MayLackDeletes, v.UnprovenSinceRecovery = false, 0
+	case !v.MayLackDeletes:
+		v.MayLackDeletes, v.UnprovenSinceRecovery = true, evidence.RecoveryCount
+	}
 }
 
 // reinstateUnlistedReplicas makes a member of each added replica that has a file which no member stores.

@@ -20,7 +20,7 @@ func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
 		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence) || v.lacksManifest()
-		v.MayLackDeletes = v.mayLackDeletes(evidence)
+		v.updateMayLackDeletes(evidence)
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
@@ -190,7 +190,7 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			KeepsUncommitted: v.mayHaveUncommitted(),
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.MayLackFiles, DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
-			Class: collection.DecodeClass(v.Class), ExpiryMarks: v.ExpiryMarks, MayLackDeletes: v.MayLackDeletes,
+			Class: collection.DecodeClass(v.Class), ExpiryMarks: v.ExpiryMarks, MayLackDeletes: v.MayLackDeletes, UnprovenSinceRecovery: v.UnprovenSinceRecovery,
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.listPins(),
 	}
