@@ -137,3 +137,65 @@ func TestFailingCallsLeaveMemoryForOtherDependencies(t *testing.T) {
 		})
 	}
 }
+
+func TestOutageBelowRetryTimeoutFailsNoCallWhenFailingLimitersAreFull(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind      callKind
+		size      int64
+		callCount uint32
+	}{
+		"reads":       {callRead, 0, 1000},
+		"small puts":  {callUpload, 1000, 1000},
+		"inline puts": {callUpload, 20_000, 500},
+		"photo puts":  {callUpload, 200_000, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := newGatewayClient(t)
+				store.failingGetLimiter.periodStart, store.failingPutLimiter.periodStart = time.Now(), time.Now() // As in New.
+				store.putWindow.extraBytes, store.photoWindow.extraBytes = 1<<30, 1<<30                           // As after a load.
+				recoveryTime := time.Now().Add(DefaultRetryTimeout - 2*time.Second)
+				attempt := func() error {
+					if time.Now().After(recoveryTime) {
+						return nil
+					}
+					return newFailingAttempt(3 * timeouts.Request)()
+				}
+				var calls sync.WaitGroup
+				var failureCount atomic.Int32
+				for index := range test.callCount {
+					scope := newFileScope(test.kind, fileid.ID{Volume: index % 4, BaseKey: index})
+					calls.Go(func() {
+						time.Sleep(time.Duration(index%5) * time.Second)
+						err := store.retry(t.Context(), scope, func() error {
+							if test.kind == callRead {
+								return store.limitRead(t.Context(), scope, attempt)
+							}
+							return store.limitPut(t.Context(), scope, &source{size: test.size}, attempt)
+						})
+						if err != nil {
+							failureCount.Add(1)
+						}
+					})
+				}
+				calls.Wait()
+				require.Zero(t, failureCount.Load())
+			})
+		})
+	}
+}
+
+func TestDeferredCallEndsAtRetryTimeoutOrLowMemory(t *testing.T) {
+	for usedBytes, expectedDuration := range map[int]time.Duration{0: DefaultRetryTimeout, 90: timeouts.Promised} {
+		synctest.Test(t, func(t *testing.T) {
+			store, budget := newGatewayClient(t), bufferpool.NewBudget(100)
+			store.WatchMemory(budget, budget)
+			require.NoError(t, budget.Reserve(usedBytes, bufferpool.ShareStream))
+			startTime := time.Now()
+			err := store.retry(t.Context(), callScope{kind: callRead}, func() error { return deferIfRefused(errRefused) })
+			require.ErrorIs(t, err, errDeferred)
+			require.WithinRange(t, time.Now(), startTime.Add(expectedDuration), startTime.Add(expectedDuration+maxRetryDelay))
+			require.False(t, store.breakers[callRead].isFailing.Load())
+		})
+	}
+}

@@ -152,7 +152,7 @@ func (c *Client) getInline(stream *rangeReader, routingID fileid.ID) (*File, err
 func (c *Client) limitRead(ctx context.Context, scope callScope, attempt func() error) error {
 	reads, timeout := &c.breakers[callRead], c.config.QueueTimeout
 	if reads.isDependencyFailing(scope) {
-		return c.runLimited(ctx, &c.failingGetLimiter, timeout, attempt)
+		return deferIfRefused(c.runLimited(ctx, &c.failingGetLimiter, failingQueueTimeout, attempt))
 	}
 	return c.requeueWhileCongested(timeout, func() error {
 		return c.getLimiter.runUntilStalled(ctx, timeout, attempt, func() bool {

@@ -171,7 +171,7 @@ func (c *Client) repeatAttempt(ctx context.Context, call *guardedCall, sends *se
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):
 			backoff.End()
-			if call.shouldEndRetries(ctx) {
+			if call.shouldEndRetries(ctx, err) {
 				return err
 			}
 		case <-ctx.Done():

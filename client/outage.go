@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,20 @@ const (
 	// maxFailedFileCount is the number of files that must fail before the other files of their volume count as failing.
 	maxFailedFileCount = 64
 )
+
+// failingQueueTimeout is how long an attempt waits in a limiter for failing dependencies, before its call checks the dependency again.
+const failingQueueTimeout = timeouts.Request
+
+// errDeferred is the result of an attempt that found no room in such a limiter. It is transient, and no evidence for a breaker.
+var errDeferred = rpc.Errorf(rpc.Unavailable, "earlier attempts for this volume have failed, and too many such attempts are in progress")
+
+// deferIfRefused converts the result of a limiter for failing dependencies. An outage fills those without any overload.
+func deferIfRefused(err error) error {
+	if errors.Is(err, errRefused) {
+		return errDeferred
+	}
+	return err
+}
 
 // callKind selects a breaker. The kinds fail independently: reads can work while uploads do not.
 type callKind int
@@ -216,12 +231,15 @@ func (c *guardedCall) finish(err error) {
 
 // shouldEndRetries reports whether the caller has left, or the call may wait no longer. A caller that has
 // closed only its own side of the connection looks the same, so each call may outlast the failure of a node.
-func (c *guardedCall) shouldEndRetries(ctx context.Context) bool {
+func (c *guardedCall) shouldEndRetries(ctx context.Context, lastErr error) bool {
 	if c.guard == nil || time.Since(c.startTime) < timeouts.Promised {
 		return false
 	}
 	if c.hasShortRetries || c.guard.isDisconnected(ctx) {
 		return true
+	}
+	if errors.Is(lastErr, errDeferred) {
+		return c.guard.isLowOnMemory(c.scope.kind) // Without attempts, the failure of the dependency is not recent.
 	}
 	if c.failure == nil {
 		return false
@@ -238,7 +256,7 @@ func (c *guardedCall) mustFreeMemory(failure *dependencyFailure) bool {
 
 func (c *guardedCall) recordAttempt(err error) {
 	b := c.breaker
-	if b == nil {
+	if b == nil || errors.Is(err, errDeferred) {
 		return
 	}
 	if !rpc.CodeOf(err).IsNodeSpecific() {

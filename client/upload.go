@@ -158,11 +158,7 @@ func (c *Client) limitPut(ctx context.Context, scope callScope, body *source, at
 	if !body.isHedgeable() || !c.breakers[scope.kind].isDependencyFailing(scope) || c.pool.GetLink().IsCongested() {
 		return c.limitUpload(ctx, body, attempt)
 	}
-	timeout := c.config.RetryTimeout
-	if body.isInline() {
-		timeout = c.config.QueueTimeout
-	}
-	return c.runWindowed(ctx, &c.failingPutWindow, &c.failingPutLimiter, timeout, body, attempt)
+	return deferIfRefused(c.runWindowed(ctx, &c.failingPutWindow, &c.failingPutLimiter, failingQueueTimeout, body, attempt))
 }
 
 func (c *Client) runWindowed(

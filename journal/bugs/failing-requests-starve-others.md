@@ -15,6 +15,9 @@ Short downloads also reserved their memory in the share of long ones.
 
 A key of the volume alone would let one popular file with a lasting 503 refuse its neighbours, so a volume counts as failing only after 64 of its files.
 
+**Failed attempt.** At first, a call that found no room in the limiter for failing dependencies failed as overloaded, and 16 of those opened the breaker. In an outage of all volumes every call moves there,
+so a model tester got thousands of 503s from an outage of 6 s with 400 readers. Such an attempt is now deferred: it is no evidence for the breaker, and its call retries until `retry-timeout`, or until memory is short.
+
 **Tests.** `client/dependency_test.go`, `internal/index/indexclient/stall_test.go` and `TestSlowDownloadsLeaveMemoryForShortReads`.
 
 **Cost.** A timer for each small read, and a mutex for each call of the index; not measured. From 70% of its memory, a gateway hides an outage for a second instead of `retry-timeout`.
