@@ -1,11 +1,15 @@
 # A caller's pool stayed collapsed after an outage
 
+This bug is open.
+
 **Found by** a model tester of outages. With `net/http` and `MaxConnsPerHost`, uploads through a gateway kept failing for all 12 s after a partition had healed, in about a third of the runs.
 
-**Cause.** Each request got its connection just before its deadline, expired and closed it, and the reconnects used up the caller's CPU. The refusals that empty such a queue started only if the gateway itself was short of CPU. It used 0.3 to 0.8 of its core.
+**Cause.** Each request got its connection just before its deadline, expired and closed it, and the reconnects used up the caller's CPU. The refusals that empty such a queue start only if the gateway itself is short of CPU. It used 0.3 to 0.8 of its core.
 
-**Fix.** The gateway also refuses, on new connections only, while one request in eight is closed by its client before a prompt answer (`internal/net/admission/expired.go`). A reset tells such a client from one that has closed only its own side. A threshold of one in three was missed in many windows of a collapse. No refusal helps a caller that lacks the CPU for its load without any fault.
+**Failed attempt.** An idle gateway also refused requests on new connections while one request in eight was the first of its connection, and was closed by its client before a prompt answer.
+That was never shown to end the collapse, and it was removed: the gateway cannot tell a request that expired in its caller's queue from one that was canceled.
+A model tester canceled 120 uploads a second, as a reverse proxy does for browsers that leave, and the idle gateway refused 185 of 250 uploads of another program.
 
-**Test.** `TestIdleNodeRefusesNewConnectionsWhileLocalRequestsExpire`.
+**Remedy.** The caller limits the wait for a connection, and starts the request's timeout after that wait.
 
-**Cost.** A system call for each connection of a gateway without TLS; not measured. A local program that keeps causing such a collapse also gets the new connections of others refused.
+**Test.** None for the collapse. `TestCanceledRequestsDoNotMakeAnIdleNodeRefuseOthers` covers the harm of the attempt.

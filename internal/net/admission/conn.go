@@ -48,9 +48,6 @@ type Conn struct {
 	nonDeleteCount atomic.Int64
 	// requestTimer stops counting a request that hangs, so that one failed disk or volume cannot block the others.
 	requestTimer *time.Timer
-	// These are for the expiryMonitor. Only the goroutine that answers requests uses them.
-	acceptTime                time.Time
-	hasAnswered, mayBeExpired bool
 
 	// These change only during the TLS handshake, which one goroutine runs.
 	phase            handshakePhase
@@ -81,10 +78,8 @@ func (c *Conn) BeginRequest(p Priority) error {
 		controller.refusedConnections.Inc()
 		return controller.errTooManyConnections
 	}
-	isCollapsed := controller.expiries != nil && !controller.expiries.admitRequest(c.acceptTime)
-	if isCollapsed || controller.accepts.refusingWindowCount.Load() > 0 {
+	if controller.accepts.refusingWindowCount.Load() > 0 {
 		controller.requests.queue.refusals.Inc()
-		c.checkExpiry()
 		c.checkAbandonment()
 		return errTooManyRequests
 	}
@@ -105,8 +100,8 @@ func (c *Conn) BeginRequest(p Priority) error {
 // EndRequest is called when the response starts, because the client sets the pace of the rest.
 // It does nothing without a request.
 func (c *Conn) EndRequest() {
-	if c.requestTimer != nil && c.requestTimer.Stop() {
-		c.checkExpiry()
+	if c.requestTimer != nil {
+		c.requestTimer.Stop()
 	}
 	if c.requestState.Load() != requestNone {
 		c.checkAbandonment()
@@ -194,9 +189,6 @@ func (c *Conn) admitFirstData(data []byte) bool {
 	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.
 	if isDisconnected && (c.isTLS || dataAge >= requestTimeout) {
-		if c.controller.expiries != nil && dataAge < timeouts.Promised {
-			c.controller.expiries.recordExpiry()
-		}
 		return false
 	}
 	if !c.isTLS {
@@ -211,19 +203,11 @@ func (c *Conn) Write(data []byte) (int, error) {
 		c.phase = phaseAwaitingReply
 		c.controller.handshakes.recordComputation(time.Since(c.computationStart))
 	}
-	if c.controller.expiries != nil && !c.hasAnswered {
-		defer c.confirmExpiry()
-	}
 	return c.Socket.Write(data)
 }
 
 // WriteBuffers implements tlsbatch.BuffersWriter. net.Buffers cannot find writev through the Socket interface.
-func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
-	if c.controller.expiries != nil && !c.hasAnswered {
-		defer c.confirmExpiry()
-	}
-	return buffers.WriteTo(c.Socket)
-}
+func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) { return buffers.WriteTo(c.Socket) }
 
 // Close closes the socket. It may be called more than once.
 func (c *Conn) Close() error {

@@ -16,12 +16,6 @@ func inspectSocket(conn Socket) (isDisconnected bool, dataAge time.Duration) {
 	return info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// isSocketReset reports whether the client has reset the connection. On loopback, the reset for a write arrives before that returns.
-func isSocketReset(conn Socket) bool {
-	info, _ := getTCPInfo(conn)
-	return info != nil && info.State == unix.BPF_TCP_CLOSE
-}
-
 // GetAcknowledgedBytes returns how many bytes the client's TCP has acknowledged, or 0 if that is unknown.
 func (c *Conn) GetAcknowledgedBytes() uint64 {
 	if info, _ := getTCPInfo(c.Socket); info != nil {

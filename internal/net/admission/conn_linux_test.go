@@ -28,3 +28,20 @@ func TestWaiterWhoseClientHasLeftIsSkipped(t *testing.T) {
 		require.Equal(t, requestRunning, connected.requestState.Load())
 	})
 }
+
+func TestCanceledRequestsDoNotMakeAnIdleNodeRefuseOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController(Config{MaxConnections: 1000, ThreadCount: testThreadCount, HasOnlyLocalCallers: true})
+		for range 200 {
+			conn, client := c.connectSocket(t)
+			require.NoError(t, conn.BeginRequest(PriorityDefault))
+			require.NoError(t, client.Close())
+			_, err := conn.Socket.Read(make([]byte, 1))
+			require.ErrorIs(t, err, io.EOF)
+			time.Sleep(5 * time.Millisecond)
+			conn.EndRequest()
+			_, _ = conn.Write([]byte("answer")) // The client has left.
+			require.NoError(t, conn.Close())
+		}
+	})
+}

@@ -8,7 +8,5 @@ import (
 
 func inspectSocket(Socket) (isDisconnected bool, dataAge time.Duration) { return false, 0 }
 
-func isSocketReset(Socket) bool { return false }
-
 // GetAcknowledgedBytes returns 0, because only Linux reports it.
 func (c *Conn) GetAcknowledgedBytes() uint64 { return 0 }

@@ -56,7 +56,6 @@ type Controller struct {
 	refusedConnections    prometheus.Counter
 
 	accepts    *acceptLimiter
-	expiries   *expiryMonitor // nil without HasOnlyLocalCallers.
 	requests   *requestLimiter
 	handshakes *handshakeLimiter
 	uploads    atomic.Pointer[UploadLimiter]     // Only a volume server has one.
@@ -76,9 +75,6 @@ func NewController(config Config) *Controller {
 		}),
 		accepts: newAcceptLimiter(config), requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
 	}
-	if config.HasOnlyLocalCallers {
-		c.expiries = new(expiryMonitor)
-	}
 	c.accepts.isVolumeServer = func() bool { return c.uploads.Load() != nil }
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
 		func() float64 { return float64(c.connectionCount.Load() + c.drainingCount.Load()) })
@@ -88,7 +84,7 @@ func NewController(config Config) *Controller {
 // Accept returns the connection through which socket must be used, below TLS if isTLS. It closes
 // socket and returns nil if too many are open.
 func (c *Controller) Accept(socket Socket, isTLS bool, origin Origin) *Conn {
-	conn := &Conn{Socket: socket, controller: c, isTLS: isTLS, origin: origin, acceptTime: time.Now()}
+	conn := &Conn{Socket: socket, controller: c, isTLS: isTLS, origin: origin}
 	if uploads := c.uploads.Load(); uploads != nil {
 		uploads.advanceWindow()
 	}
