@@ -7,5 +7,8 @@
 - **Fix:** Each inspection lists `journal-dir`. A ring in use is locked; any other is removed if it is the disk's own, and is otherwise an obstacle that names the file.
   A link is renamed, not removed, until its ring is durably gone. Opening a disk no longer lists the directory.
 - **Rejected:** Removing the rings of unknown disks: such a disk may be unmounted, or of another server, and needs its ring to open.
-- **Tests:** `TestExpiredJournalLeavesNoRingOfACrashedProcess`, `TestRingOfAnotherDiskFailsTheExpiryUnlessThatDiskIsOpen` and `TestHungJournalDirectoryFailsOnlyTheExpiry` in `internal/disk/storage`.
+- Release 0.4.0 locks no ring, so a model tester was told to remove the live ring of such a server. Until the upgrade is finalized, an unlocked ring of another disk still holds the erasure time,
+but the message says to keep it (`TestUnlockedRingIsNotReportedAsUnusedBeforeTheFinalize`).
+
+**Tests:** `TestExpiredJournalLeavesNoRingOfACrashedProcess`, `TestRingOfAnotherDiskFailsTheExpiryUnlessThatDiskIsOpen` and `TestHungJournalDirectoryFailsOnlyTheExpiry` in `internal/disk/storage`.
 - **Cost:** The operator removes the ring of a lost disk. One listing of the directory for each inspection, and one sync of it for each removed ring; not measured.

@@ -43,6 +43,12 @@ type ExternalJournal struct {
 	Directory string
 	// IsPermitted reports whether no earlier release will open the disk, which would ignore the link.
 	IsPermitted func() bool
+	// MayHaveUnlockedRings, unless nil, reports whether a server of release 0.4.0, which locks no ring, may use Directory.
+	MayHaveUnlockedRings func() bool
+}
+
+func (e *ExternalJournal) mayHaveUnlockedRings() bool {
+	return e != nil && e.MayHaveUnlockedRings != nil && e.MayHaveUnlockedRings()
 }
 
 // externalRingFile is a ringFile on another device.

@@ -280,6 +280,19 @@ func TestRingOfAnotherDiskFailsTheExpiryUnlessThatDiskIsOpen(t *testing.T) {
 	})
 }
 
+func TestUnlockedRingIsNotReportedAsUnusedBeforeTheFinalize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, isFinalized := vfs.NewMemory(1), false
+		options := makeExternalOptions(t, memory)
+		options.ExternalJournal.MayHaveUnlockedRings = func() bool { return !isFinalized }
+		disk := openReplicaWith(t, options).Disk()
+		require.NoError(t, vfs.WriteFileAtomic(memory, testFlashDirectory+"/other"+externalRingSuffix, []byte("frame")))
+		require.ErrorContains(t, disk.ExpireJournal(t.Context()), "keep that file")
+		isFinalized = true
+		require.ErrorContains(t, disk.ExpireJournal(t.Context()), "remove that file")
+	})
+}
+
 func TestHungJournalDirectoryFailsOnlyTheExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, files := vfs.NewMemory(1), map[uint32][]byte{}

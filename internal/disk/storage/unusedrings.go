@@ -69,6 +69,9 @@ func (d *Disk) checkNoUnusedRings() error {
 		return err
 	}
 	paths, err := d.listUnusedRings()
+	if len(paths) > 0 && !d.isOwnRing(paths[0]) && d.options.ExternalJournal.mayHaveUnlockedRings() {
+		return fmt.Errorf("a server of release 0.4.0 may use the journal %s; keep that file, and finalize the upgrade", paths[0])
+	}
 	if len(paths) > 0 {
 		return fmt.Errorf("no open disk uses the journal %s; remove that file if its disk is gone for good", paths[0])
 	}

@@ -75,7 +75,11 @@ func (c *Config) newExternalJournal(active *version.Active) *storage.ExternalJou
 	if c.JournalDirectory == "" {
 		return nil
 	}
-	return &storage.ExternalJournal{Directory: c.JournalDirectory, IsPermitted: func() bool { return active.Get() >= version.Cluster4 }}
+	return &storage.ExternalJournal{
+		Directory:            c.JournalDirectory,
+		IsPermitted:          func() bool { return active.Get() >= version.Cluster4 },
+		MayHaveUnlockedRings: func() bool { return active.Get() < version.Cluster5 },
+	}
 }
 
 func (c *Config) validate() error {
