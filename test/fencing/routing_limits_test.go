@@ -15,6 +15,7 @@ import (
 )
 
 func TestOutageReadsContinueWithTwoReplicasOnOneServer(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		id := c.saveFiles(1)[0]
 		time.Sleep(time.Second)
@@ -39,6 +40,7 @@ func (c *cluster) startClient() *client.Client {
 }
 
 func TestOutageReadsContinueAfterAnOutdatedMetadataNodeStarts(t *testing.T) {
+	skipWithDefaultReads(t)
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		time.Sleep(2 * time.Second)
 		outdated := c.powerOffMetadataNode(2)
