@@ -286,6 +286,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A caller's pool stayed collapsed after an outage](caller-pool-stays-collapsed.md)
 - [A client learned the other metadata nodes 10 s late](client-learns-members-late.md)
 - [A backward correction of the clocks stopped the index's archive](clock-correction-stops-index-work.md)
+- [The check of clock steps stopped an index whose clocks were permitted](clock-guard-stops-index.md)
 - [A clock skew of 4 minutes failed uploads before their expiry](clock-skew-fails-uploads.md)
 - [A clock step on most index nodes expired objects early](clock-step-expires-objects.md)
 - [`admin compact` printed `Done.` while a disk had a deleted file, or never exited](compact-overlooks-content.md)
@@ -295,12 +296,14 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [`--deleted-since` changed expiries and versions](deleted-since-changes-files.md)
 - [A refused copy of a disk removed the original's journal on flash](disk-copy-removes-external-journal.md)
 - [After a migration and a rebuild, the ids of a dropped volume got 503 instead of 404](drop-erased-before-the-finalize.md)
+- [An earlier declaration of loss keeps files at 503 after a rebuild with every server](earlier-declaration-defeats-second-rebuild.md)
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
 - [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
 - [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
+- [After an index restore on full disks, deletes freed nothing](full-disks-keep-index-garbage.md)
 - [Full disks or a low max-file-size stopped the index's archive](full-disks-stop-index-archive.md)
 - [A gateway let caches keep expiring files](gateway-inherits-cache-age.md)
 - [The importer kept an outdated expiry, or none](import-keeps-outdated-expiry.md)
@@ -318,12 +321,14 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
 - [`ls --except` missed an id that follows digits](list-misses-id-after-digits.md)
 - [A lost disk joins a rebuild after a clock step](loss-epoch-after-a-clock-step.md)
+- [The index had no restore point for minutes, and looked healthy](lost-index-checkpoint-goes-unnoticed.md)
 - [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
 - [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
+- [The simulation reports an orphan after a waiver (open in the check)](orphan-after-waiver-in-simulation.md)
 - [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
 - [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
 - [An import pass after a restore deleted 16.7 million keys in each volume](pass-after-restore-deleted-unused-keys.md)
