@@ -79,10 +79,15 @@ func (v *volumePlanner) planConversion() (started bool) {
 	return false
 }
 
-// isConversionObsolete reports whether target would replace a working full replica, although the volume returns to those.
+// isConversionObsolete reports whether target would replace a working full replica, although the volume returns to those,
+// or although that move cannot end during a maintenance. "admin ok-to-stop" may wait for the move, and the maintenance for that command.
 func (v *volumePlanner) isConversionObsolete(target metadata.ReplicaPlacement) bool {
 	source := *v.FindReplica(target.Replaces)
-	return target.IsIndex && v.Stripe.IsRetiring && !source.IsIndex && (v.getDisk(source).isAvailable() || !v.getDisk(source).needsReplacement)
+	if !target.IsIndex || source.IsIndex {
+		return false
+	}
+	isSourceWorking := v.getDisk(source).isAvailable() || !v.getDisk(source).needsReplacement
+	return isSourceWorking && (v.Stripe.IsRetiring || v.countShardsInMaintenance(v.Stripe.Group) > 0)
 }
 
 // getReplicaSize returns the reservation of a new replica of one kind.

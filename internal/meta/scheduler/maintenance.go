@@ -37,11 +37,15 @@ func (g *groupPlanner) wouldLoseSpareToMaintenance(index int) bool {
 
 // lacksSpareOutsideMaintenance reports whether a pending stripe of group would have no spare shard without the servers in maintenance.
 func (p *Planner) lacksSpareOutsideMaintenance(group *metadata.Group) bool {
-	maintenanceCount := 0
+	return p.countShardsInMaintenance(group) >= group.Code.ParityCount
+}
+
+// countShardsInMaintenance counts the voters of group whose servers are in maintenance.
+func (p *Planner) countShardsInMaintenance(group *metadata.Group) (maintenanceCount int) {
 	for _, member := range group.ListVoters() {
 		if p.getMemberDisk(member).server.IsInMaintenance() {
 			maintenanceCount++
 		}
 	}
-	return maintenanceCount >= group.Code.ParityCount
+	return maintenanceCount
 }

@@ -70,3 +70,22 @@ func TestLearnerInMaintenanceDoesNotTakeTheLastSpareShard(t *testing.T) {
 	f.setMaintenance(0, group.Members[1].Server)
 	require.Equal(t, []string{"PROMOTE_LEARNER"}, f.planGroups())
 }
+
+// "admin ok-to-stop" does not count the source of a move to a selected server, so such a move must not wait for the end of the maintenance.
+func TestConversionsAreRolledBackWhileAShardIsInMaintenance(t *testing.T) {
+	f := newStripeFixture(t, 18, 6)
+	f.beginStripe()
+	f.activateStripe()
+	servers, shardServer := f.ListServers(f.volume), f.listShardOnlyServers()[0]
+	for range 2 {
+		require.Equal(t, []string{"ADD_REPLICA"}, f.planVolume())
+	}
+	f.setMaintenance(1, shardServer)
+	f.completeMoves()
+	require.Equal(t, servers, f.ListServers(f.volume))
+	require.Equal(t, 3, f.countFullReplicas())
+
+	f.setMaintenance(0, shardServer)
+	f.completeMoves()
+	require.Equal(t, 1, f.countFullReplicas())
+}
