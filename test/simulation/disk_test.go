@@ -18,6 +18,9 @@ type disk struct {
 
 	hookMutex sync.Mutex
 	hooks     []*vfs.Hook
+	// instantFailureCount operations have failed at failureTime.
+	failureTime         time.Time
+	instantFailureCount int
 }
 
 const deviceCapacityBytes = 1 << 40
@@ -55,11 +58,29 @@ func (d *disk) attach(events *monitor, owner *machine) {
 		d.hookMutex.Unlock()
 		for _, hook := range hooks {
 			if err := (*hook)(operation, name); err != nil {
+				d.delayRepeatedFailure()
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// maxInstantFailureCount is the number of operations that may fail without any simulated time passing.
+const maxInstantFailureCount = 10_000
+
+// delayRepeatedFailure lets the time advance while a caller retries without a delay, as Pebble does for the statistics of a table.
+func (d *disk) delayRepeatedFailure() {
+	d.hookMutex.Lock()
+	if now := time.Now(); !now.Equal(d.failureTime) {
+		d.failureTime, d.instantFailureCount = now, 0
+	}
+	d.instantFailureCount++
+	isRepeated := d.instantFailureCount > maxInstantFailureCount
+	d.hookMutex.Unlock()
+	if isRepeated {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // addHook runs hook on the node's goroutines, without simulation.mutex.

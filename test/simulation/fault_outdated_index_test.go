@@ -25,7 +25,9 @@ var _ = register(&faults, fault{name: "outdated index", severity: disaster, need
 	}
 	// The archive must pass the copies although the node that usually writes it reaches no volume server.
 	restoreLinks := s.cutLinks(nodes[:1], s.listMachines(volumeRole))
-	s.waitUntilArchived()
+	if !s.waitUntilArchived() && !isReplaced {
+		s.waitUntilArchived() // The archive ended where the copies do. It now gets the object of the first call.
+	}
 	restoreLinks()
 
 	s.logf("the index starts on outdated disks; they are newly bootstrapped: %v", isReplaced)

@@ -107,7 +107,8 @@ func (s *simulation) findRestorePoint() (point archive.Point, err error) {
 }
 
 // waitUntilArchived writes an object, since the archive omits the last reports of the clocks.
-func (s *simulation) waitUntilArchived() {
+// It returns once the archive has every command from before the call. hasLaterCommand is false if it has no more.
+func (s *simulation) waitUntilArchived() (hasLaterCommand bool) {
 	var current *schema.QueryResult
 	s.waitUntilResolved(func() (err error) {
 		if current, err = callIndex(s, indexrpc.Query, &schema.Query{Kind: &schema.Query_GetState{GetState: new(schema.GetState)}}); err != nil {
@@ -123,9 +124,11 @@ func (s *simulation) waitUntilArchived() {
 		if point.HistoryID != current.State.HistoryId || point.Sequence < current.Sequence {
 			return errors.Join(fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence), err)
 		}
+		hasLaterCommand = point.Sequence > current.Sequence
 		if s.index.mayHaveLostFiles { // Files of the archive may be among them.
 			return nil
 		}
 		return err
 	})
+	return hasLaterCommand
 }

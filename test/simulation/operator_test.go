@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/command/cli"
 	"github.com/mosaic-lens/smalti/internal/process/config"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
 // operatorDelay is how long an error lasts before the operator acts on it.
@@ -46,16 +47,21 @@ var errNotApplicable = errors.New("the remedy does not apply")
 func (s *simulation) applyRemedy(errorText string) {
 	s.logf("the operator reads: %s", summarizeErrors(errorText))
 	stopWorkload := s.startWorkload()
+	hasCrashed := false
 	crash := s.startTask(func() {
 		if s.drawOneIn(4) {
 			s.sleepUpTo(drawElement(s, []time.Duration{50 * time.Millisecond, time.Second}))
 			target := drawElement(s, s.listMachines(metadataRole))
 			s.logf("%s loses power", target)
+			hasCrashed = true
 			s.cutPower(target)()
 		}
 	})
 	for _, r := range slices.SortedStableFunc(slices.Values(remedies), func(a, b remedy) int { return a.priority - b.priority }) {
 		if s.tryRemedy(r, errorText) {
+			if hasCrashed && !s.round.appliedRemedies[r.name] {
+				s.round.interruptionTime = harness.GetElapsed()
+			}
 			s.sleepUpTo(3 * time.Second)
 			break
 		}

@@ -29,6 +29,8 @@ type round struct {
 	endLastingFault func()
 	// appliedRemedies has the names of those that have succeeded.
 	appliedRemedies map[string]bool
+	// interruptionTime is the end of the last remedy that failed while a crash was injected. The cluster's time to converge starts after its last fault.
+	interruptionTime time.Duration
 }
 
 // runRound starts with a fault that the seed selects in turn, so that few consecutive seeds reach all.
@@ -176,7 +178,7 @@ func (s *simulation) waitUntilResolved(check func() error) {
 	remedyTime := startTime + operatorDelay
 	for err := check(); err != nil; err = check() {
 		now := harness.GetElapsed()
-		if now > startTime+convergenceTimeout {
+		if now > max(startTime, s.round.interruptionTime)+convergenceTimeout {
 			s.logState()
 			s.failf("no convergence in %v: %s", convergenceTimeout, summarizeErrors(err.Error()))
 		}
