@@ -144,6 +144,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [performance-0.1.0](performance-0.1.0.md) | The comparison of release 0.1.0 with SeaweedFS |
 | [performance-0.4.0](performance-0.4.0.md) | The runs of release 0.4.0 beside 0.3.0 and SeaweedFS |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of an upload on 600 servers, beside the limit of the hardware |
+| [cost-of-0.4.1](cost-of-0.4.1.md) | The rates of release 0.4.1 beside 0.4.0 |
 | [earlier-figures](earlier-figures.md) | Figures of earlier releases that left the manual |
 | [performance-0.2.0](performance-0.2.0.md) | The runs of release 0.2.0 beside 0.1.0 and SeaweedFS |
 | [two-thousand-servers](two-thousand-servers.md) | 2,000 servers in three zones |

@@ -299,6 +299,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An earlier declaration of loss keeps files at 503 after a rebuild with every server](earlier-declaration-defeats-second-rebuild.md)
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
+- [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
 - [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
@@ -323,6 +324,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A lost disk joins a rebuild after a clock step](loss-epoch-after-a-clock-step.md)
 - [The index had no restore point for minutes, and looked healthy](lost-index-checkpoint-goes-unnoticed.md)
 - [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
+- [A maintenance blocked `ok-to-stop` during a conversion](maintenance-blocks-ok-to-stop.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
 - [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
@@ -360,6 +362,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
 - [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
+- [Three seeds failed through the simulation itself](simulation-seeds-of-0.4.1.md)
 - [A skipped map left an imported volume at 503](skipped-import-map.md)
 - [A long file was never restored over a slow link](slow-link-blocks-restore.md)
 - [A slow clock lowered the stated time of a file](slow-server-lowers-stated-time.md)
@@ -377,6 +380,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
 - [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
+- [Upgraded gateways can starve one of 0.4.0 (open)](upgraded-gateways-starve-old-gateway.md)
 - [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
 - [A waiver discarded an import's map although its stripe was intact](waiver-discarded-map-in-stripe.md)
 - [A waiver made the forwarded files of a private collection public](waiver-publishes-private-imported-files.md)

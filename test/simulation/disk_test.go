@@ -58,7 +58,9 @@ func (d *disk) attach(events *monitor, owner *machine) {
 		d.hookMutex.Unlock()
 		for _, hook := range hooks {
 			if err := (*hook)(operation, name); err != nil {
-				d.delayRepeatedFailure()
+				if owner.role == indexRole {
+					d.delayRepeatedFailure()
+				}
 				return err
 			}
 		}
