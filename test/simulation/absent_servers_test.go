@@ -10,11 +10,13 @@ type absentServers struct {
 	lostServers []*machine
 	// restoreLostPower is nil once they run again.
 	restoreLostPower func()
+	// defersUnknownIDs postpones the deletes of files without a holder until the waiver.
+	defersUnknownIDs bool
 }
 
 func (s *simulation) loseServers(servers []*machine) {
 	s.logf("the disks of %v are lost", servers)
-	s.round.absentServers = absentServers{servers, s.cutPower(servers...)}
+	s.round.absentServers = absentServers{lostServers: servers, restoreLostPower: s.cutPower(servers...)}
 	if s.index != nil && s.round.mayHaveLostRequests() {
 		s.index.mayHaveLostFiles = true
 	}
