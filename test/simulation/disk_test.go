@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ func (d *disk) attach(events *monitor, owner *machine) {
 		d.hookMutex.Unlock()
 		for _, hook := range hooks {
 			if err := (*hook)(operation, name); err != nil {
-				if owner.role == indexRole {
+				if owner.role == indexRole && path.Ext(name) == ".sst" {
 					d.delayRepeatedFailure()
 				}
 				return err

@@ -41,6 +41,9 @@ func (s *simulation) runAdmin(timeout time.Duration, format string, arguments ..
 	return err
 }
 
+// maxInterruptionCount bounds how often a round's time to converge starts again after a failed remedy.
+const maxInterruptionCount = 2
+
 var errNotApplicable = errors.New("the remedy does not apply")
 
 // applyRemedy applies at most one of the remedies that errorText names, under load, and perhaps while a metadata node crashes.
@@ -59,7 +62,8 @@ func (s *simulation) applyRemedy(errorText string) {
 	})
 	for _, r := range slices.SortedStableFunc(slices.Values(remedies), func(a, b remedy) int { return a.priority - b.priority }) {
 		if s.tryRemedy(r, errorText) {
-			if hasCrashed && !s.round.appliedRemedies[r.name] {
+			if hasCrashed && !s.round.appliedRemedies[r.name] && s.round.interruptionCount < maxInterruptionCount {
+				s.round.interruptionCount++
 				s.round.interruptionTime = harness.GetElapsed()
 			}
 			s.sleepUpTo(3 * time.Second)

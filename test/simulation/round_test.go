@@ -30,7 +30,8 @@ type round struct {
 	// appliedRemedies has the names of those that have succeeded.
 	appliedRemedies map[string]bool
 	// interruptionTime is the end of the last remedy that failed while a crash was injected. The cluster's time to converge starts after its last fault.
-	interruptionTime time.Duration
+	interruptionTime  time.Duration
+	interruptionCount int
 }
 
 // runRound starts with a fault that the seed selects in turn, so that few consecutive seeds reach all.
