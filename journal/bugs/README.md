@@ -362,6 +362,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
 - [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
+- [The simulated operator deletes files instead of declaring a loss](simulated-deletes-delay-remedies.md)
 - [Three seeds failed through the simulation itself](simulation-seeds-of-0.4.1.md)
 - [A skipped map left an imported volume at 503](skipped-import-map.md)
 - [A long file was never restored over a slow link](slow-link-blocks-restore.md)
