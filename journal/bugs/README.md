@@ -349,6 +349,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A restore brought deleted imported files back](restore-revives-imported-files.md)
 - [A restore revived revoked S3 access keys](restore-revives-revoked-access-keys.md)
 - [A restore took the state of an import volume that the source had lost](restore-took-lost-import-state.md)
+- [A peer kept its commit marks in one run (open)](retained-marks-test-fails-rarely.md)
 - [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
 - [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
 - [An idle gateway applied replaced CORS rules](s3-expired-cors-rules.md)

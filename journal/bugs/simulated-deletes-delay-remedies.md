@@ -11,3 +11,5 @@ The first pass took 9 minutes, and the operator acts only between passes, so it 
 Shorter passes are unchanged, so that other seeds keep their histories. The product is unchanged.
 
 **Test.** `make simulate-system-seed SEED=93`. **Cost.** None in the product.
+
+**What the check no longer sees.** Slow deletes before that waiver cannot fail a seed now, as a second model's review pointed out. Why they take 10 s is not established.
