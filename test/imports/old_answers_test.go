@@ -18,6 +18,7 @@ func TestMisleadingAnswersOfTheOldCluster(t *testing.T) {
 	for name, test := range map[string]func(*site, *oldCluster){
 		"lost deletes": testLostDeletes, "cookies of an encoded volume": testCookiesOfEncodedVolume, "untyped file": testUntypedFile,
 		"overwrite before a resumption": testOverwriteBeforeResumption, "overwrite between ranges": testOverwriteBetweenRanges,
+		"cookie of an empty file": testCookieOfEmptyFile,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.with(t), old) })
 	}
@@ -59,6 +60,18 @@ func testCookiesOfEncodedVolume(s *site, old *oldCluster) {
 	old.changeVolume(4, func(v *oldVolume) { v.lacksShards = false })
 	s.requireContent(needle, "content")
 	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
+}
+
+func testCookieOfEmptyFile(s *site, old *oldCluster) {
+	needle := newNeedle(8, 1)
+	old.putFile(needle, "")
+	mistyped := needle
+	for _, mistyped.Cookie = range []uint32{0, 1} {
+		s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+mistyped.String())
+		s.requireContent(needle, "")
+	}
+	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
+	s.requireAbsent(needle)
 }
 
 func testUntypedFile(s *site, old *oldCluster) {

@@ -151,6 +151,11 @@ func (v *oldVolume) apply(method string, needle fileid.Needle) (status int, cont
 	for stored, content := range v.files {
 		switch {
 		case stored.Key != needle.Key:
+		case content == "" && method != http.MethodDelete: // SeaweedFS checks no cookie of an empty file.
+			return http.StatusOK, ""
+		case content == "" && !v.isReadOnly:
+			delete(v.files, stored)
+			return http.StatusAccepted, ""
 		case v.lacksShards:
 			return http.StatusInternalServerError, `{"error":"Deletion Failed: ReadEcShardIntervals: cannot recover"}`
 		case method != http.MethodDelete && stored == needle:

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/textproto"
 	"slices"
+	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -40,18 +42,27 @@ func (c *Client) ReplaceUncheckedCookie(ctx context.Context, masters []string, n
 }
 
 // Delete deletes a file, and returns the size that the old cluster reports, or 0 if no server finds the file. It fails with
-// InvalidArgument for a wrong cookie, and with ErrRefused if the volume is read-only or lacks a replica.
+// InvalidArgument for a wrong cookie, and with ErrRefused if the volume is read-only or lacks a replica, or the file is empty.
 func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Needle) (size int64, err error) {
 	// A server that no longer has the volume answers 404, so cached locations will not do.
 	found, err := c.lookUp(ctx, masters, needle)
 	if err != nil {
 		return 0, err
 	}
-	isCookieConfirmed, err := c.confirmCookie(ctx, found.servers, needle)
+	heads := map[string]headFunc{}
+	for _, server := range found.servers {
+		heads[server] = sync.OnceValues(func() (reply, error) { return c.call(ctx, http.MethodHead, server+"/"+needle.String(), nil) })
+	}
+	isCookieConfirmed, err := confirmCookie(found.servers, heads, needle)
 	if err != nil {
 		return 0, err
 	}
-	attempt := func(server string) (int64, error) { return c.deleteAt(ctx, server, needle, found.writeHeader) }
+	attempt := func(server string) (int64, error) {
+		if err := checkDeletable(heads[server]); err != nil {
+			return 0, err
+		}
+		return c.deleteAt(ctx, server, needle, found.writeHeader)
+	}
 	size, failures := callHedged(found.servers, attempt, func(int64) {})
 	// A refusal goes first, because the cookie of another replica may be damaged. It does not prove the cookie: an erasure-coded
 	// volume also refuses a file that it cannot read. As after a 404, the caller's record of the delete includes the cookie.
@@ -69,17 +80,32 @@ func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Nee
 	return 0, unanswered[0]
 }
 
+// headFunc returns one server's reply to a HEAD of the file. Only its first call sends the request.
+type headFunc func() (reply, error)
+
 // confirmCookie reports whether the first server that answers has the file. It precedes the delete, since a server
 // that has deleted a file answers only after all replicas have, and then denies the file whatever the cookie.
-func (c *Client) confirmCookie(ctx context.Context, servers []string, needle fileid.Needle) (bool, error) {
-	answer, failures := callHedged(servers, func(server string) (reply, error) {
-		return c.call(ctx, http.MethodHead, server+"/"+needle.String(), nil)
-	}, func(reply) {})
-	// A control character in a file's type makes only this reply unparsable, and the delete checks the cookie too.
+func confirmCookie(servers []string, heads map[string]headFunc, needle fileid.Needle) (bool, error) {
+	answer, failures := callHedged(servers, func(server string) (reply, error) { return heads[server]() }, func(reply) {})
+	// After an unparsable reply, the delete checks the cookie.
 	if len(failures) > 0 && !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, context.DeadlineExceeded) }) {
 		return false, newCookieCheckError(needle, failures[0])
 	}
 	return answer.status == http.StatusOK, nil
+}
+
+// checkDeletable returns nil if the server of head checks the cookie of a delete. It deletes an empty file with any cookie.
+func checkDeletable(head headFunc) error {
+	answer, err := head()
+	if _, isUnparsable := errors.AsType[textproto.ProtocolError](err); isUnparsable {
+		return nil // The file's type has a control character, and an empty file has no type.
+	} else if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%w: %v", ErrUnanswered, err)
+	}
+	if answer.status == http.StatusOK && answer.header.Get("Content-Length") == "0" {
+		return rpc.Errorf(rpc.Unavailable, "%w: it cannot check the cookie of an empty file", ErrRefused)
+	}
+	return nil
 }
 
 // newCookieCheckError does not wrap cause, which may be ErrUnanswered.
