@@ -1084,6 +1084,8 @@ type Volume struct {
 	MayLackDeletes bool `protobuf:"varint,17,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
 	// The recovery count of the first of the consecutive rebuilds that set may_lack_deletes, or 0 without that flag.
 	UnprovenSinceRecovery uint32 `protobuf:"varint,18,opt,name=unproven_since_recovery,json=unprovenSinceRecovery,proto3" json:"unproven_since_recovery,omitempty"`
+	// From cluster version 5 on: the recovery count of the first of the successive rebuilds that set may_lack_files, or 0.
+	IncompleteSinceRecovery uint32 `protobuf:"varint,101,opt,name=incomplete_since_recovery,json=incompleteSinceRecovery,proto3" json:"incomplete_since_recovery,omitempty"`
 	// From cluster version 4 on.
 	Membership  *Membership   `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`
 	Class       *VolumeClass  `protobuf:"bytes,50,opt,name=class,proto3" json:"class,omitempty"`
@@ -1249,6 +1251,13 @@ func (x *Volume) GetMayLackDeletes() bool {
 func (x *Volume) GetUnprovenSinceRecovery() uint32 {
 	if x != nil {
 		return x.UnprovenSinceRecovery
+	}
+	return 0
+}
+
+func (x *Volume) GetIncompleteSinceRecovery() uint32 {
+	if x != nil {
+		return x.IncompleteSinceRecovery
 	}
 	return 0
 }
@@ -3614,7 +3623,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
 	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\x128\n" +
-	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xae\b\n" +
+	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xea\b\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3634,7 +3643,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
 	"\tis_waived\x18\x10 \x01(\bR\bisWaived\x12(\n" +
 	"\x10may_lack_deletes\x18\x11 \x01(\bR\x0emayLackDeletes\x126\n" +
-	"\x17unproven_since_recovery\x18\x12 \x01(\rR\x15unprovenSinceRecovery\x12;\n" +
+	"\x17unproven_since_recovery\x18\x12 \x01(\rR\x15unprovenSinceRecovery\x12:\n" +
+	"\x19incomplete_since_recovery\x18e \x01(\rR\x17incompleteSinceRecovery\x12;\n" +
 	"\n" +
 	"membership\x18Z \x01(\v2\x1b.smalti.protocol.MembershipR\n" +
 	"membership\x122\n" +

@@ -304,7 +304,11 @@ type ServerList struct {
 	Servers []*ListedServer `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The disks that may have deleted files: those of the servers, and the removed ones whose wipe is not confirmed.
 	// From cluster version 5 on. The digest covers them.
-	UnwipedDisks  []*UnwipedDisks `protobuf:"bytes,4,rep,name=unwiped_disks,json=unwipedDisks,proto3" json:"unwiped_disks,omitempty"`
+	UnwipedDisks []*UnwipedDisks `protobuf:"bytes,4,rep,name=unwiped_disks,json=unwipedDisks,proto3" json:"unwiped_disks,omitempty"`
+	// From cluster version 5 on: the disks that work or have a replica, and are not in servers. The digest covers them.
+	OtherDisks []uint64 `protobuf:"fixed64,5,rep,packed,name=other_disks,json=otherDisks,proto3" json:"other_disks,omitempty"`
+	// From cluster version 5 on: a volume that the metadata lacks can only be on the listed disks. The digest covers it.
+	IsComplete    bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +371,20 @@ func (x *ServerList) GetUnwipedDisks() []*UnwipedDisks {
 	return nil
 }
 
+func (x *ServerList) GetOtherDisks() []uint64 {
+	if x != nil {
+		return x.OtherDisks
+	}
+	return nil
+}
+
+func (x *ServerList) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 type UnwipedDisks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -423,9 +441,11 @@ type ListedServer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// One of those disks, which identifies the server at any address. 0 if only an inventory has named the server.
-	Disk          uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disk uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	// If disk is 0: the recovery count of the first rebuild that lacked the server. Its disks have lower ones.
+	AbsentSinceRecovery uint32 `protobuf:"varint,3,opt,name=absent_since_recovery,json=absentSinceRecovery,proto3" json:"absent_since_recovery,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListedServer) Reset() {
@@ -468,6 +488,13 @@ func (x *ListedServer) GetAddress() string {
 func (x *ListedServer) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
+	}
+	return 0
+}
+
+func (x *ListedServer) GetAbsentSinceRecovery() uint32 {
+	if x != nil {
+		return x.AbsentSinceRecovery
 	}
 	return 0
 }
@@ -533,8 +560,10 @@ type PlanRecoveryRequest struct {
 	Inventory []string `protobuf:"bytes,1,rep,name=inventory,proto3" json:"inventory,omitempty"`
 	// The servers without which the operator wants to rebuild.
 	AbsentServers []string `protobuf:"bytes,2,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The addresses of this or an earlier inventory that, according to the operator, stand for no absent disk.
+	UnusedAddresses []string `protobuf:"bytes,3,rep,name=unused_addresses,json=unusedAddresses,proto3" json:"unused_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanRecoveryRequest) Reset() {
@@ -577,6 +606,13 @@ func (x *PlanRecoveryRequest) GetInventory() []string {
 func (x *PlanRecoveryRequest) GetAbsentServers() []string {
 	if x != nil {
 		return x.AbsentServers
+	}
+	return nil
+}
+
+func (x *PlanRecoveryRequest) GetUnusedAddresses() []string {
+	if x != nil {
+		return x.UnusedAddresses
 	}
 	return nil
 }
@@ -1428,18 +1464,20 @@ type RecoveryPlan struct {
 	ServerCount    uint32   `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	DiskCount      uint32   `protobuf:"varint,4,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
 	// The last known addresses of the servers that did not answer, or that lack a disk with replicas.
-	AbsentServers    []string `protobuf:"bytes,5,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
-	AbsentDiskCount  uint32   `protobuf:"varint,6,opt,name=absent_disk_count,json=absentDiskCount,proto3" json:"absent_disk_count,omitempty"`
-	VolumeCount      uint64   `protobuf:"varint,7,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
-	LiveFileCount    uint64   `protobuf:"varint,8,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"`
-	DeletedFileCount uint64   `protobuf:"varint,9,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
+	AbsentServers   []string `protobuf:"bytes,5,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
+	AbsentDiskCount uint32   `protobuf:"varint,6,opt,name=absent_disk_count,json=absentDiskCount,proto3" json:"absent_disk_count,omitempty"`
+	// Those of absent_servers that only inventories have named.
+	InventoryOnlyServers []string `protobuf:"bytes,27,rep,name=inventory_only_servers,json=inventoryOnlyServers,proto3" json:"inventory_only_servers,omitempty"`
+	VolumeCount          uint64   `protobuf:"varint,7,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	LiveFileCount        uint64   `protobuf:"varint,8,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"`
+	DeletedFileCount     uint64   `protobuf:"varint,9,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
 	// Volumes whose files or deletes may be only on absent replicas. They get 503.
 	IncompleteVolumes []uint32 `protobuf:"varint,10,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
 	// Files for which nothing proves which content was saved.
 	UndecidedFileCount uint64 `protobuf:"varint,11,opt,name=undecided_file_count,json=undecidedFileCount,proto3" json:"undecided_file_count,omitempty"`
 	// The ids of the first 10,000 of them, except in imported volumes.
 	UndecidedIds []string `protobuf:"bytes,13,rep,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
-	// Ids below the highest known one that no source can describe.
+	// Ids below the highest known one that no source can describe, and that get 503.
 	UnknownVolumeCount uint64 `protobuf:"varint,12,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
 	// Those of them that have both files and a drop, which may be that of another volume with the id.
 	AmbiguousVolumes []uint32 `protobuf:"varint,14,rep,packed,name=ambiguous_volumes,json=ambiguousVolumes,proto3" json:"ambiguous_volumes,omitempty"`
@@ -1542,6 +1580,13 @@ func (x *RecoveryPlan) GetAbsentDiskCount() uint32 {
 		return x.AbsentDiskCount
 	}
 	return 0
+}
+
+func (x *RecoveryPlan) GetInventoryOnlyServers() []string {
+	if x != nil {
+		return x.InventoryOnlyServers
+	}
+	return nil
 }
 
 func (x *RecoveryPlan) GetVolumeCount() uint64 {
@@ -2045,25 +2090,31 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
 	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\x12=\n" +
 	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\n" +
-	"\x10\v\"\xd7\x01\n" +
+	"\x10\v\"\x99\x02\n" +
 	"\n" +
 	"ServerList\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x127\n" +
 	"\aservers\x18\x03 \x03(\v2\x1d.smalti.protocol.ListedServerR\aservers\x12B\n" +
-	"\runwiped_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.UnwipedDisksR\funwipedDisks\">\n" +
+	"\runwiped_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.UnwipedDisksR\funwipedDisks\x12\x1f\n" +
+	"\vother_disks\x18\x05 \x03(\x06R\n" +
+	"otherDisks\x12\x1f\n" +
+	"\vis_complete\x18\x06 \x01(\bR\n" +
+	"isComplete\">\n" +
 	"\fUnwipedDisks\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05disks\x18\x02 \x03(\x06R\x05disks\"<\n" +
+	"\x05disks\x18\x02 \x03(\x06R\x05disks\"p\n" +
 	"\fListedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04disk\x18\x02 \x01(\x06R\x04disk\"q\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\x122\n" +
+	"\x15absent_since_recovery\x18\x03 \x01(\rR\x13absentSinceRecovery\"q\n" +
 	"\x14GetServerListRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12!\n" +
-	"\fknown_digest\x18\x02 \x01(\x06R\vknownDigest\"Z\n" +
+	"\fknown_digest\x18\x02 \x01(\x06R\vknownDigest\"\x85\x01\n" +
 	"\x13PlanRecoveryRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x03(\tR\tinventory\x12%\n" +
-	"\x0eabsent_servers\x18\x02 \x03(\tR\rabsentServers\"\x80\x01\n" +
+	"\x0eabsent_servers\x18\x02 \x03(\tR\rabsentServers\x12)\n" +
+	"\x10unused_addresses\x18\x03 \x03(\tR\x0funusedAddresses\"\x80\x01\n" +
 	"\vGrantedDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1e\n" +
@@ -2142,7 +2193,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xf5\b\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xab\t\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -2150,7 +2201,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
 	"disk_count\x18\x04 \x01(\rR\tdiskCount\x12%\n" +
 	"\x0eabsent_servers\x18\x05 \x03(\tR\rabsentServers\x12*\n" +
-	"\x11absent_disk_count\x18\x06 \x01(\rR\x0fabsentDiskCount\x12!\n" +
+	"\x11absent_disk_count\x18\x06 \x01(\rR\x0fabsentDiskCount\x124\n" +
+	"\x16inventory_only_servers\x18\x1b \x03(\tR\x14inventoryOnlyServers\x12!\n" +
 	"\fvolume_count\x18\a \x01(\x04R\vvolumeCount\x12&\n" +
 	"\x0flive_file_count\x18\b \x01(\x04R\rliveFileCount\x12,\n" +
 	"\x12deleted_file_count\x18\t \x01(\x04R\x10deletedFileCount\x12-\n" +

@@ -2324,8 +2324,10 @@ type DeclareLoss struct {
 	Step  DeclareLoss_Step       `protobuf:"varint,1,opt,name=step,proto3,enum=smalti.metadata.DeclareLoss_Step" json:"step,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With FENCE: the absent disks, ascending. The step fails if a server has registered after checked_index.
-	Disks         []uint64 `protobuf:"fixed64,3,rep,packed,name=disks,proto3" json:"disks,omitempty"`
-	CheckedIndex  uint64   `protobuf:"varint,4,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	Disks        []uint64 `protobuf:"fixed64,3,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	CheckedIndex uint64   `protobuf:"varint,4,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	// With BEGIN, from cluster version 5 on: LossRecord.id.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2384,6 +2386,13 @@ func (x *DeclareLoss) GetDisks() []uint64 {
 func (x *DeclareLoss) GetCheckedIndex() uint64 {
 	if x != nil {
 		return x.CheckedIndex
+	}
+	return 0
+}
+
+func (x *DeclareLoss) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -2884,12 +2893,13 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rRecordRestart\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x120\n" +
 	"\x14skipped_volume_count\x18\x02 \x01(\rR\x12skippedVolumeCount\x120\n" +
-	"\x14expected_next_volume\x18\x03 \x01(\rR\x12expectedNextVolume\"\xd7\x01\n" +
+	"\x14expected_next_volume\x18\x03 \x01(\rR\x12expectedNextVolume\"\xe7\x01\n" +
 	"\vDeclareLoss\x125\n" +
 	"\x04step\x18\x01 \x01(\x0e2!.smalti.metadata.DeclareLoss.StepR\x04step\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05disks\x18\x03 \x03(\x06R\x05disks\x12#\n" +
-	"\rchecked_index\x18\x04 \x01(\x04R\fcheckedIndex\"@\n" +
+	"\rchecked_index\x18\x04 \x01(\x04R\fcheckedIndex\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\"@\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\t\n" +

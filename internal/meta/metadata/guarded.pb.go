@@ -174,7 +174,9 @@ type CommandHistory struct {
 	// Each record has raised it by 1.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The newest ones, oldest first.
-	Records       []*CommandRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*CommandRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The guard ids of the newest commands that have applied a step, oldest first.
+	StartedIds    []uint64 `protobuf:"fixed64,3,rep,packed,name=started_ids,json=startedIds,proto3" json:"started_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *CommandHistory) GetRevision() uint64 {
 func (x *CommandHistory) GetRecords() []*CommandRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *CommandHistory) GetStartedIds() []uint64 {
+	if x != nil {
+		return x.StartedIds
 	}
 	return nil
 }
@@ -292,10 +301,12 @@ const file_internal_meta_metadata_guarded_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12\x1d\n" +
 	"\n" +
-	"error_text\x18\x03 \x01(\fR\terrorText\"f\n" +
+	"error_text\x18\x03 \x01(\fR\terrorText\"\x87\x01\n" +
 	"\x0eCommandHistory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x128\n" +
-	"\arecords\x18\x02 \x03(\v2\x1e.smalti.metadata.CommandRecordR\arecords\"Z\n" +
+	"\arecords\x18\x02 \x03(\v2\x1e.smalti.metadata.CommandRecordR\arecords\x12\x1f\n" +
+	"\vstarted_ids\x18\x03 \x03(\x06R\n" +
+	"startedIds\"Z\n" +
 	"\rCommandRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x1f.smalti.metadata.CommandOutcomeR\aoutcomeB6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"

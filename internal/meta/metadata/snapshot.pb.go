@@ -441,7 +441,10 @@ type LossRecord struct {
 	HasCompleted bool `protobuf:"varint,3,opt,name=has_completed,json=hasCompleted,proto3" json:"has_completed,omitempty"`
 	// The disks whose absence from the last rebuild left volumes incomplete, until a declaration completes.
 	// Repair removes them from their servers, but they may have files that no other disk has.
-	AwaitedDisks  []*protocol.ListedServer `protobuf:"bytes,4,rep,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
+	AwaitedDisks []*protocol.ListedServer `protobuf:"bytes,4,rep,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
+	// Position.loss_id and min_loss_id.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
+	MinId         uint64 `protobuf:"fixed64,6,opt,name=min_id,json=minId,proto3" json:"min_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +505,20 @@ func (x *LossRecord) GetAwaitedDisks() []*protocol.ListedServer {
 		return x.AwaitedDisks
 	}
 	return nil
+}
+
+func (x *LossRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LossRecord) GetMinId() uint64 {
+	if x != nil {
+		return x.MinId
+	}
+	return 0
 }
 
 // RestartRecord describes a RecordRestart command.
@@ -577,9 +594,13 @@ type VolumeRange struct {
 	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
 	IsUnused bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	// From cluster version 4 on: this restore fills the ids or, with is_lost, has finished.
-	RestoreId     uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreId uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// From cluster version 5 on: a rebuild had every disk, and found no volume with these ids. They get 404.
+	IsVacant bool `protobuf:"varint,7,opt,name=is_vacant,json=isVacant,proto3" json:"is_vacant,omitempty"`
+	// From cluster version 5 on: only disks of the server list can have volumes with these ids, so a rebuild with all of them ends the 503.
+	AwaitsListedDisks bool `protobuf:"varint,8,opt,name=awaits_listed_disks,json=awaitsListedDisks,proto3" json:"awaits_listed_disks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VolumeRange) Reset() {
@@ -652,6 +673,20 @@ func (x *VolumeRange) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *VolumeRange) GetIsVacant() bool {
+	if x != nil {
+		return x.IsVacant
+	}
+	return false
+}
+
+func (x *VolumeRange) GetAwaitsListedDisks() bool {
+	if x != nil {
+		return x.AwaitsListedDisks
+	}
+	return false
 }
 
 // Withdrawal is an ordered change that is not yet final.
@@ -1292,8 +1327,9 @@ type OrderedVolumeRecord struct {
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// These two are set from cluster version 5 on.
-	MayLackDeletes        bool   `protobuf:"varint,20,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
-	UnprovenSinceRecovery uint32 `protobuf:"varint,21,opt,name=unproven_since_recovery,json=unprovenSinceRecovery,proto3" json:"unproven_since_recovery,omitempty"`
+	MayLackDeletes          bool   `protobuf:"varint,20,opt,name=may_lack_deletes,json=mayLackDeletes,proto3" json:"may_lack_deletes,omitempty"`
+	UnprovenSinceRecovery   uint32 `protobuf:"varint,21,opt,name=unproven_since_recovery,json=unprovenSinceRecovery,proto3" json:"unproven_since_recovery,omitempty"`
+	IncompleteSinceRecovery uint32 `protobuf:"varint,101,opt,name=incomplete_since_recovery,json=incompleteSinceRecovery,proto3" json:"incomplete_since_recovery,omitempty"`
 	// These three are set from cluster version 4 on.
 	IsWaived      bool                  `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	ClearedVoters uint32                `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
@@ -1460,6 +1496,13 @@ func (x *OrderedVolumeRecord) GetMayLackDeletes() bool {
 func (x *OrderedVolumeRecord) GetUnprovenSinceRecovery() uint32 {
 	if x != nil {
 		return x.UnprovenSinceRecovery
+	}
+	return 0
+}
+
+func (x *OrderedVolumeRecord) GetIncompleteSinceRecovery() uint32 {
+	if x != nil {
+		return x.IncompleteSinceRecovery
 	}
 	return 0
 }
@@ -2218,18 +2261,20 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0fencoding_paused\x18G \x01(\bR\x0eencodingPaused\x12;\n" +
 	"\bcommands\x18d \x01(\v2\x1f.smalti.metadata.CommandHistoryR\bcommandsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
-	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
+	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xcf\x01\n" +
 	"\n" +
 	"LossRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12#\n" +
 	"\rhas_completed\x18\x03 \x01(\bR\fhasCompleted\x12B\n" +
-	"\rawaited_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.ListedServerR\fawaitedDisks\"v\n" +
+	"\rawaited_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.ListedServerR\fawaitedDisks\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\x12\x15\n" +
+	"\x06min_id\x18\x06 \x01(\x06R\x05minId\"v\n" +
 	"\rRestartRecord\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
 	"nextVolume\x12.\n" +
-	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\xae\x01\n" +
+	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\xfb\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
@@ -2238,7 +2283,9 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"hasNoParts\x12\x1b\n" +
 	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x06R\trestoreId\"\xe6\x01\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\x12\x1b\n" +
+	"\tis_vacant\x18\a \x01(\bR\bisVacant\x12.\n" +
+	"\x13awaits_listed_disks\x18\b \x01(\bR\x11awaitsListedDisks\"\xe6\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
@@ -2304,8 +2351,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xd8\n" +
-	"\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\x94\v\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -2324,7 +2370,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12(\n" +
 	"\x10may_lack_deletes\x18\x14 \x01(\bR\x0emayLackDeletes\x126\n" +
-	"\x17unproven_since_recovery\x18\x15 \x01(\rR\x15unprovenSinceRecovery\x12\x1b\n" +
+	"\x17unproven_since_recovery\x18\x15 \x01(\rR\x15unprovenSinceRecovery\x12:\n" +
+	"\x19incomplete_since_recovery\x18e \x01(\rR\x17incompleteSinceRecovery\x12\x1b\n" +
 	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12%\n" +
 	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\x12H\n" +
 	"\rretained_keys\x18\x13 \x03(\v2#.smalti.metadata.RetainedKeysRecordR\fretainedKeys\x122\n" +
