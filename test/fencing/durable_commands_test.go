@@ -57,3 +57,19 @@ func TestUnknownVolumeIsRefusedAtOnceWithItsCause(t *testing.T) {
 		}
 	})
 }
+
+func TestServerThatTookAnAddressSyncsNoSettingsForItsPredecessor(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		c.powerOff(servers[0])
+		c.startReady(servers[0].address, newDisk())
+		_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{EndReserved: new(uint32(1000))})
+		require.ErrorContains(c.t, err, "another server has taken its address")
+
+		c.powerOff(servers[1])
+		c.powerOff(servers[2])
+		_, err = protocol.ConfigureImports.Call(c.t.Context(), c.admin,
+			&protocol.ConfigureImportsRequest{SetsOldMasters: true, OldMasters: []string{"http://old.invalid"}})
+		require.ErrorContains(c.t, err, "a recovery may undo them")
+	})
+}

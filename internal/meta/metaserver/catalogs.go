@@ -21,6 +21,23 @@ func (s *Server) listReachableServers() []*metadata.Server {
 	return slices.DeleteFunc(slices.Clone(s.state.Servers()), func(server *metadata.Server) bool { return !s.liveness.IsReachable(server.ID) })
 }
 
+var errAddressTaken = errors.New("another server has taken its address")
+
+// findDisplacedServers returns the ids of the servers whose address another of servers has registered since.
+// The answer from that address is no evidence of their disks.
+func findDisplacedServers(servers []*metadata.Server) map[uint32]bool {
+	latestRegistrations, isDisplaced := map[string]uint64{}, map[uint32]bool{}
+	for _, server := range servers {
+		latestRegistrations[server.Location.Address] = max(latestRegistrations[server.Location.Address], server.Registration)
+	}
+	for _, server := range servers {
+		if server.Registration < latestRegistrations[server.Location.Address] {
+			isDisplaced[server.ID] = true
+		}
+	}
+	return isDisplaced
+}
+
 // persistSettings returns once disks of two volume servers have the settings, so a rebuild without one server keeps them.
 // A rebuild takes the newest settings of any server. One that lacks a reservation gives its ids to new volumes,
 // which nothing can undo, so a reservation waits for every server.
@@ -50,7 +67,12 @@ func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server
 	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
 	defer cancel()
 	results := make(chan error, len(servers))
+	isDisplaced := findDisplacedServers(servers)
 	for _, server := range servers {
+		if requiresDisk && isDisplaced[server.ID] {
+			results <- fmt.Errorf("server %d, formerly at %s: %w", server.ID, server.Location.Address, errAddressTaken)
+			continue
+		}
 		calls.Go(func() {
 			_, err := protocol.PersistCatalogs.Call(ctx, s.environment.Peers.Client(server.Location.Address), request)
 			if err == nil {

@@ -42,12 +42,14 @@ func (s *Server) collectUncommittedCopies(ctx context.Context, request *protocol
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, server := range s.state.Servers() {
+	servers := s.state.Servers()
+	isDisplaced := findDisplacedServers(servers)
+	for _, server := range servers {
 		calls.Go(func() {
 			page, err := protocol.ListUncommittedCopies.Call(ctx, s.environment.Peers.Client(server.Location.Address), request)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if files = append(files, page.GetFiles()...); err != nil {
+			if files = append(files, page.GetFiles()...); err != nil || isDisplaced[server.ID] {
 				absentServers = append(absentServers, server.Location.Address)
 			}
 		})
