@@ -7,7 +7,7 @@
 **Cause.** The archive's files were ordinary uploads of up to 16 MiB.
 
 **Fix.** They are exempt from `max-file-size`. When no disk has space for a volume, the archive gets a small one beyond the reservations, which stays writable.
-Its appends may use half of a disk's headroom, and the archiver writes small segments once one has found no space. Full pages of a checkpoint cannot use that reserve, so [garbage does not wait for them](full-disks-keep-index-garbage.md).
+Its appends may use half of a disk's headroom, and the archiver writes small segments once one has found no space. Full pages of a checkpoint cannot use that reserve, so [the archive advances without them](full-disks-keep-index-garbage.md).
 
 **Tests.** `TestArchiveStartsAndGarbageIsDeletedOnFullDisks`, `TestMaxFileSizeDoesNotLimitTheArchive`, `TestSegmentsShrinkOnFullDisks`, `TestReserveTakesAppendsOnAFullDisk`.
 

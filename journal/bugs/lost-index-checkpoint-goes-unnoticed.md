@@ -10,8 +10,6 @@
 
 **Fix.** It lists the archive every 25 s, and so saves a new checkpoint or reports a lag.
 
-**Still possible.** A file that the archiver has seen counts as available while the metadata lists it, which a lost one is until `delete-unreadable --yes`.
-
 **Test.** `TestLostCheckpointIsReplacedWithin30Seconds`.
 
 **Cost.** Twelve times as many listings, after each of which the archiver reads the unarchived clock reports again. Not measured.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // The archiver saves a new checkpoint, and reports its lag, by this listing.
@@ -27,7 +26,7 @@ func TestArchiveListingReportsAKnownFileThatIsUnavailable(t *testing.T) {
 		require.Error(c.t, files[0].Err, "a new listing")
 		files, err = storage.ListFiles(c.t.Context())
 		require.NoError(c.t, err)
-		const title = "The index's archiver trusts a listed file that it has seen"
-		knownbug.ExpectFailure(c.t, title, "An error is expected but got nil", func(t require.TestingT) { require.Error(t, files[0].Err) })
+		require.Error(c.t, files[0].Err)
+		require.Equal(c.t, "checkpoint", files[0].Name, "the comparison with the log needs only the name")
 	})
 }

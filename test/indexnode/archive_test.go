@@ -211,30 +211,6 @@ func TestWriteAtTheEndOfAnOutageIsNotBackdated(t *testing.T) {
 	})
 }
 
-func TestGarbageIsDeletedWhileTheArchiveFindsNoSpace(t *testing.T) {
-	for name, hasCheckpoint := range map[string]bool{"for its first checkpoint": false, "for a segment": true} {
-		t.Run(name, func(t *testing.T) {
-			runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
-				s.storage.setFaults(storageFaults{refusesUploads: !hasCheckpoint})
-				bucketID := s.client.createBucket(t)
-				time.Sleep(archiveDelay)
-				s.storage.setFaults(storageFaults{maxFileBytes: 1})
-				s.makeGarbage()
-				time.Sleep(2 * archiveDelay)
-				require.NotZero(t, s.storage.countDeletedFiles())
-
-				s.storage.setFaults(storageFaults{})
-				s.requireArchivedWithin(2*archiveDelay, s.putObject(bucketID, "photo"))
-				s.storage.setFaults(storageFaults{refusesUploads: true})
-				deletedFileCount := s.storage.countDeletedFiles()
-				s.makeGarbage()
-				time.Sleep(30 * time.Second)
-				require.Equal(t, deletedFileCount, s.storage.countDeletedFiles(), "garbage must wait for the archive again")
-			})
-		})
-	}
-}
-
 func TestLostCheckpointIsReplacedWithin30Seconds(t *testing.T) {
 	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
 		bucketID := s.client.createBucket(t)

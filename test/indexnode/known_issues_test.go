@@ -103,12 +103,7 @@ func TestNodeOfAnEarlierRestoreLeavesTheIndexRunning(t *testing.T) {
 	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
 		bucketID := s.client.createBucket(t)
 		time.Sleep(archiveDelay)
-		catalog, err := archive.LoadCatalog(t.Context(), nodeArchive{storage: s.storage})
-		require.NoError(t, err)
-		var point archive.Point
-		for _, history := range catalog {
-			point = history.Summarize().Point
-		}
+		point := s.getNewestPoint()
 		s.restoreNodes(point, s.hosts)
 		for number := range 50 {
 			s.putObject(bucketID, fmt.Sprint(number))
@@ -119,7 +114,7 @@ func TestNodeOfAnEarlierRestoreLeavesTheIndexRunning(t *testing.T) {
 		require.NoError(t, s.hosts[1].node.CheckReady(t.Context()))
 		s.hosts[0].startNode()
 		time.Sleep(20 * time.Second)
-		err = s.hosts[1].node.CheckReady(t.Context())
+		err := s.hosts[1].node.CheckReady(t.Context())
 		knownbug.ExpectFailure(t, "A node of an earlier restore halts the index", "has halted", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

@@ -159,15 +159,16 @@ func runArchivedSimulation(t *testing.T, test func(*testing.T, *archivedSimulati
 	})
 }
 
-// getArchivedSequence returns the sequence of the newest restore point.
-func (s *archivedSimulation) getArchivedSequence() (sequence uint64) {
+func (s *archivedSimulation) getNewestPoint() (point archive.Point) {
 	catalog, err := archive.LoadCatalog(s.t.Context(), nodeArchive{storage: s.storage})
 	require.NoError(s.t, err)
 	for _, history := range catalog {
-		sequence = history.Summarize().Sequence
+		point = history.Summarize().Point
 	}
-	return sequence
+	return point
 }
+
+func (s *archivedSimulation) getArchivedSequence() uint64 { return s.getNewestPoint().Sequence }
 
 // putObject returns a sequence that no restore point reaches without the object.
 func (s *archivedSimulation) putObject(bucketID uint64, name string) (sequence uint64) {

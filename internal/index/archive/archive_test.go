@@ -122,3 +122,28 @@ func FuzzNames(f *testing.F) {
 		}
 	})
 }
+
+func TestBranchExcludesTheLaterCommandsOfItsParent(t *testing.T) {
+	s := new(memoryStorage)
+	s.addCheckpoint(t, Point{1, 5}, true)
+	s.addSegment(t, 1, 6, 9)
+	s.addCheckpoint(t, Point{1, 9}, true)
+	require.NoError(t, SaveBranch(t.Context(), s, Point{1, 7}, Point{2, 8}, journal.Record{Sequence: 8, Command: []byte{2}}.AppendTo(nil)))
+	s.addSegment(t, 2, 9, 10)
+	require.Equal(t, Point{2, 10}, s.loadCatalog(t).GetHistory(2).Summarize().Point)
+	require.False(t, s.loadCatalog(t).HasPoint(Point{2, 7}))
+
+	reader, err := NewReader(t.Context(), s, Point{2, 9})
+	require.NoError(t, err)
+	var commands []byte
+	require.NoError(t, reader.ReadCommands(t.Context(), func(records []journal.Record) error {
+		for _, record := range records {
+			commands = append(commands, record.Command...)
+		}
+		return nil
+	}))
+	require.Equal(t, []byte{1, 1, 2, 1}, commands)
+
+	s.files[2].Err = context.DeadlineExceeded
+	require.Zero(t, s.loadCatalog(t).GetHistory(2).Summarize().Sequence, "the segment of the parent is unavailable")
+}

@@ -3,9 +3,11 @@
 //
 //	checkpoint-HISTORY-SEQUENCE-WRITER-PAGE-COUNT  one page in the format of package pebblestore
 //	journal-HISTORY-FIRST-LAST                     these commands in the format of package journal
+//	branch-HISTORY-FIRST-LAST-PARENT               the first segment after a restore of the point PARENT-(FIRST-1)
 //
 // HISTORY is schema.State.HistoryId. WRITER is random. PAGE starts at 0, and COUNT is 0 except in the
 // last page. A command is the same on all nodes, so segments may overlap, and nodes may write at once.
+// A branch, written from cluster version 5 on, gives a history restore points before it has a checkpoint of its own.
 package archive
 
 import (
@@ -22,6 +24,7 @@ import (
 const (
 	pageNameFormat    = "checkpoint-%d-%d-%d-%d-%d"
 	segmentNameFormat = "journal-%d-%d-%d"
+	branchNameFormat  = "branch-%d-%d-%d-%d"
 )
 
 // File describes a file of the archive.
@@ -30,7 +33,7 @@ type File struct {
 	Name       string
 	Size       int64
 	ModifyTime time.Time
-	// Err is set for a listed file that cannot be read at present. Such a file has only its ID.
+	// Err is set for a listed file that cannot be read at present. Such a file has only its ID, unless an earlier listing has read it.
 	Err error
 }
 
@@ -62,6 +65,9 @@ func ParsePoint(text string) (p Point, err error) {
 type segment struct {
 	File
 	firstSequence, lastSequence uint64
+	// These are zero unless the segment is a branch.
+	parentID int64
+	parent   *History
 }
 
 type checkpoint struct {
@@ -94,15 +100,22 @@ func LoadCatalog(ctx context.Context, storage Storage) (Catalog, error) {
 	return NewCatalog(files), nil
 }
 
-// NewCatalog ignores the names that it does not know, which a later release may have written.
+// NewCatalog ignores the unavailable files, and the names that it does not know, which a later release may have written.
 func NewCatalog(files []File) (catalog Catalog) {
 	for _, file := range files {
-		catalog.addFile(file)
+		if file.Err == nil {
+			catalog.addFile(file)
+		}
 	}
 	slices.SortFunc(catalog, func(a, b *History) int { return cmp.Compare(a.id, b.id) })
 	for _, history := range catalog {
 		slices.SortStableFunc(history.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.sequence, b.sequence) })
 		slices.SortStableFunc(history.segments, func(a, b segment) int { return cmp.Compare(a.firstSequence, b.firstSequence) })
+		for index, s := range history.segments {
+			if s.parentID != 0 {
+				history.segments[index].parent = catalog.GetHistory(s.parentID)
+			}
+		}
 	}
 	return catalog
 }
@@ -125,13 +138,16 @@ func (c *Catalog) addHistory(id int64) *History {
 
 func (c *Catalog) addFile(file File) {
 	var (
-		historyID                      int64
+		historyID, parentID            int64
 		sequence, lastSequence, writer uint64
 		pageIndex, pageCount           int
 	)
 	if _, err := fmt.Sscanf(file.Name, segmentNameFormat+"\n", &historyID, &sequence, &lastSequence); err == nil {
 		history := c.addHistory(historyID)
-		history.segments = append(history.segments, segment{file, sequence, lastSequence})
+		history.segments = append(history.segments, segment{File: file, firstSequence: sequence, lastSequence: lastSequence})
+	} else if _, err := fmt.Sscanf(file.Name, branchNameFormat+"\n", &historyID, &sequence, &lastSequence, &parentID); err == nil && parentID < historyID {
+		history := c.addHistory(historyID)
+		history.segments = append(history.segments, segment{File: file, firstSequence: sequence, lastSequence: lastSequence, parentID: parentID})
 	} else if _, err := fmt.Sscanf(file.Name, pageNameFormat+"\n", &historyID, &sequence, &writer, &pageIndex, &pageCount); err == nil {
 		history := c.addHistory(historyID)
 		index := slices.IndexFunc(history.checkpoints, func(c *checkpoint) bool { return c.sequence == sequence && c.writer == writer })
@@ -154,16 +170,6 @@ func (h *History) findCheckpoint(maxSequence uint64) *checkpoint {
 	return nil
 }
 
-// listSegmentsAfter returns segments that continue from sequence without a gap.
-func (h *History) listSegmentsAfter(sequence uint64) (segments []segment) {
-	for _, s := range h.segments {
-		if s.firstSequence <= sequence+1 && s.lastSequence > sequence {
-			segments, sequence = append(segments, s), s.lastSequence
-		}
-	}
-	return segments
-}
-
 // Summary describes the last state of a history that can be restored. Its sequence is 0 if there is none.
 type Summary struct {
 	Point
@@ -171,21 +177,24 @@ type Summary struct {
 	SaveTime                      time.Time
 	CheckpointBytes, JournalBytes int64
 	SegmentCount                  int
+	// HasInheritedCheckpoint is set if the checkpoint belongs to an earlier history.
+	HasInheritedCheckpoint bool
 }
 
 // Summarize returns the last state that can be restored.
 func (h *History) Summarize() Summary {
 	summary := Summary{Point: Point{HistoryID: h.id}}
-	base := h.findCheckpoint(math.MaxUint64)
-	if base == nil {
+	path := h.findPath(math.MaxUint64)
+	if path == nil {
 		return summary
 	}
-	summary.Sequence, summary.SaveTime = base.sequence, base.pages[0].ModifyTime
-	for _, page := range base.pages {
+	summary.Sequence, summary.SaveTime = path.getLastSequence(), path.base.pages[0].ModifyTime
+	summary.HasInheritedCheckpoint = !slices.Contains(h.checkpoints, path.base)
+	for _, page := range path.base.pages {
 		summary.CheckpointBytes += page.Size
 	}
-	for _, s := range h.listSegmentsAfter(base.sequence) {
-		summary.Sequence, summary.SaveTime = s.lastSequence, s.ModifyTime
+	for _, s := range path.segments {
+		summary.SaveTime = s.ModifyTime
 		summary.JournalBytes += s.Size
 		summary.SegmentCount++
 	}

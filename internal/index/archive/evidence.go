@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -10,6 +11,18 @@ import (
 )
 
 // This file describes what the archive proves about a log. It includes the files that lead to no restore point.
+
+// IgnoreErrorsOfNamedFiles returns a copy of files in which only those without a name are unavailable. A name is
+// evidence of a command even while its content cannot be read.
+func IgnoreErrorsOfNamedFiles(files []File) []File {
+	files = slices.Clone(files)
+	for index, file := range files {
+		if file.Name != "" {
+			files[index].Err = nil
+		}
+	}
+	return files
+}
 
 // CheckAvailable fails if one of files could not be examined, and so may be the newest.
 func CheckAvailable(files []File) error {

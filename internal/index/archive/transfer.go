@@ -13,6 +13,11 @@ func SaveSegment(ctx context.Context, storage Storage, firstSequence uint64, las
 	return storage.SaveFile(ctx, fmt.Sprintf(segmentNameFormat, last.HistoryID, firstSequence, last.Sequence), records)
 }
 
+// SaveBranch saves the encoded commands that follow the restore of parent, up to last.
+func SaveBranch(ctx context.Context, storage Storage, parent, last Point, records []byte) error {
+	return storage.SaveFile(ctx, fmt.Sprintf(branchNameFormat, last.HistoryID, parent.Sequence+1, last.Sequence, parent.HistoryID), records)
+}
+
 // CheckpointWriter saves the pages of one checkpoint, in order.
 type CheckpointWriter struct {
 	storage   Storage
@@ -41,10 +46,8 @@ func (w *CheckpointWriter) SavePage(ctx context.Context, page []byte, isLast boo
 
 // Reader reads the checkpoint and the commands that lead to one point.
 type Reader struct {
-	storage  Storage
-	sequence uint64
-	base     *checkpoint
-	segments []segment
+	storage Storage
+	*restorePath
 }
 
 // NewReader fails unless the archive has all files for point.
@@ -53,12 +56,8 @@ func NewReader(ctx context.Context, storage Storage, point Point) (*Reader, erro
 	if err != nil {
 		return nil, err
 	}
-	history := catalog.GetHistory(point.HistoryID)
-	if base := history.findCheckpoint(point.Sequence); base != nil {
-		segments := history.listSegmentsAfter(base.sequence)
-		if base.sequence == point.Sequence || len(segments) > 0 && segments[len(segments)-1].lastSequence >= point.Sequence {
-			return &Reader{storage: storage, sequence: point.Sequence, base: base, segments: segments}, nil
-		}
+	if path := catalog.GetHistory(point.HistoryID).findExactPath(point.Sequence); path != nil {
+		return &Reader{storage, path}, nil
 	}
 	return nil, fmt.Errorf(`the archive has no restore point %s; see "smalti admin index restore-points"`, point)
 }
@@ -69,9 +68,7 @@ func (r *Reader) ListFiles() (files []File) {
 		files = append(files, r.base.pages[index])
 	}
 	for _, s := range r.segments {
-		if s.firstSequence <= r.sequence {
-			files = append(files, s.File)
-		}
+		files = append(files, s.File)
 	}
 	return files
 }
@@ -97,17 +94,14 @@ func (r *Reader) ReadPages(ctx context.Context, pages chan<- []byte) error {
 func (r *Reader) ReadCommands(ctx context.Context, apply func([]journal.Record) error) error {
 	sequence := r.base.sequence
 	for _, s := range r.segments {
-		if sequence >= r.sequence {
-			break
-		}
-		records, err := readSegment(ctx, r.storage, s)
+		records, err := readSegment(ctx, r.storage, s.segment)
 		if err != nil {
 			return err
 		}
-		if err := apply(records[sequence+1-s.firstSequence : min(s.lastSequence, r.sequence)+1-s.firstSequence]); err != nil {
+		if err := apply(records[sequence+1-s.firstSequence : s.endSequence+1-s.firstSequence]); err != nil {
 			return err
 		}
-		sequence = s.lastSequence
+		sequence = s.endSequence
 	}
 	return nil
 }

@@ -2,21 +2,13 @@
 package clusterfiles
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -126,112 +118,7 @@ func (c Content) DeleteFile(ctx context.Context, id fileid.ID) (err error) {
 	return err
 }
 
-// archiveStorage implements archive.Storage.
-type archiveStorage struct {
-	files *client.Client
-	// lastListing saves a listing the calls for the files that it knows, which are immutable.
-	lastListing atomic.Pointer[map[fileid.ID]archive.File]
-}
-
 // IsArchiveComplete reports whether no absent disk can have further files of the archive.
 func IsArchiveComplete(ctx context.Context, cluster *client.Client) (bool, error) {
 	return visitCollection(ctx, cluster, protocol.IndexCollection, func(fileid.ID) {})
-}
-
-// NewArchiveStorage returns the storage of the index's archive.
-func NewArchiveStorage(cluster *client.Client) archive.Storage {
-	s := &archiveStorage{files: cluster.WithCollection(protocol.IndexCollection)}
-	s.lastListing.Store(new(map[fileid.ID]archive.File))
-	return s
-}
-
-func (s *archiveStorage) ListFiles(ctx context.Context) (files []archive.File, err error) {
-	if _, err := visitCollection(ctx, s.files, protocol.IndexCollection, func(id fileid.ID) { files = append(files, archive.File{ID: id}) }); err != nil {
-		return nil, err
-	}
-	var (
-		stats         errgroup.Group
-		failedVolumes volumeFailures
-	)
-	stats.SetLimit(maxConcurrentStats)
-	for index, file := range files {
-		if known, isKnown := (*s.lastListing.Load())[file.ID]; isKnown {
-			files[index] = known
-			continue
-		}
-		stats.Go(func() error {
-			files[index] = s.describeFile(ctx, file.ID, &failedVolumes)
-			return ctx.Err()
-		})
-	}
-	if err := stats.Wait(); err != nil {
-		return nil, err
-	}
-	// Such a file was deleted after the listing.
-	files = slices.DeleteFunc(files, func(file archive.File) bool { return errors.Is(file.Err, client.ErrNotFound) })
-	listing := make(map[fileid.ID]archive.File, len(files))
-	for _, file := range files {
-		if file.Err == nil {
-			listing[file.ID] = file
-		}
-	}
-	s.lastListing.Store(&listing)
-	return files, nil
-}
-
-func (s *archiveStorage) describeFile(ctx context.Context, id fileid.ID, failedVolumes *volumeFailures) archive.File {
-	if err := failedVolumes.checkVolume(id.Volume); err != nil {
-		return archive.File{ID: id, Err: err}
-	}
-	ctx, cancel := context.WithTimeout(ctx, statTimeout)
-	defer cancel()
-	info, err := s.files.Stat(ctx, id.String())
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		failedVolumes.addFailure(id.Volume, err)
-	}
-	return archive.File{ID: id, Name: info.Name, Size: info.Size, ModifyTime: info.ModifiedAt, Err: err}
-}
-
-// volumeFailures keeps an unavailable volume from costing a listing one statTimeout for each of its files.
-type volumeFailures struct {
-	mutex    sync.Mutex
-	byVolume map[uint32][]error
-}
-
-func (f *volumeFailures) addFailure(volume uint32, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.byVolume == nil {
-		f.byVolume = map[uint32][]error{}
-	}
-	f.byVolume[volume] = append(f.byVolume[volume], err)
-}
-
-func (f *volumeFailures) checkVolume(volume uint32) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if failures := f.byVolume[volume]; len(failures) >= maxConcurrentStats {
-		return failures[0]
-	}
-	return nil
-}
-
-func (s *archiveStorage) SaveFile(ctx context.Context, name string, content []byte) error {
-	_, err := s.files.Upload(ctx, bytes.NewReader(content), client.Attributes{Name: name})
-	return err
-}
-
-func (s *archiveStorage) ReadFile(ctx context.Context, id fileid.ID) ([]byte, error) {
-	file, err := s.files.Get(ctx, id.String())
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	content := make([]byte, file.Size)
-	_, err = io.ReadFull(file, content)
-	return content, err
-}
-
-func (s *archiveStorage) DeleteFile(ctx context.Context, id fileid.ID) error {
-	return s.files.Delete(ctx, id.String())
 }

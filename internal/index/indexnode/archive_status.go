@@ -1,7 +1,6 @@
 package indexnode
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +26,6 @@ type archiveStatus struct {
 	unarchived []stateSample
 	// archivedTimeMs is the log time of the newest sample that one covers.
 	archivedTimeMs int64
-	// isOutOfSpace is set while this node cannot advance the restore point for lack of space, and isPeerOutOfSpace while a peer cannot.
-	isOutOfSpace, isPeerOutOfSpace bool
 
 	// These are zero while another node archives.
 	successTime      time.Time
@@ -75,25 +72,10 @@ func (s *archiveStatus) recordStandby() {
 	s.successTime, s.archivedSequence = time.Time{}, 0
 }
 
-func (s *archiveStatus) recordOutOfSpace(isOutOfSpace bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isOutOfSpace = isOutOfSpace
-}
-
-func (s *archiveStatus) recordPeerOutOfSpace(isOutOfSpace bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isPeerOutOfSpace = isOutOfSpace
-}
-
 // getMaxDueTimeMs returns the latest due time of garbage that may be deleted.
 func (s *archiveStatus) getMaxDueTimeMs() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isOutOfSpace || s.isPeerOutOfSpace {
-		return math.MaxInt64
-	}
 	return s.archivedTimeMs
 }
 
@@ -107,8 +89,6 @@ func (s *archiveStatus) fillStatus(status *indexrpc.NodeStatus) {
 		status.ArchiveProblem = s.err.Error()
 	}
 	if !s.successTime.IsZero() {
-		status.Archiver = &indexrpc.ArchiverStatus{
-			ArchivedSequence: s.archivedSequence, SuccessAgeMs: time.Since(s.successTime).Milliseconds(), IsOutOfSpace: s.isOutOfSpace,
-		}
+		status.Archiver = &indexrpc.ArchiverStatus{ArchivedSequence: s.archivedSequence, SuccessAgeMs: time.Since(s.successTime).Milliseconds()}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/journal"
@@ -75,8 +76,6 @@ func (r *replica) runArchiver(ctx context.Context) (err error) {
 		defer cancel()
 		r.archiveStatus.addSample(state)
 		err := a.runStep(ctx, state)
-		// Without a gap, segments advance the restore point while a checkpoint waits for space.
-		r.archiveStatus.recordOutOfSpace(rpc.CodeOf(err) == rpc.NoSpace && (a.hasGap || a.hasPendingChanges))
 		if r.archiveStatus.recordError(err); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 			r.node.config.Logger.Warn("archiving the index failed, and will be repeated", "error", err)
 		}
@@ -105,7 +104,7 @@ func (a *archiver) runStep(ctx context.Context, state *schema.State) error {
 	if r.hasMajority() && a.hasWorkingPredecessor(ctx, state) && a.checkpoint == nil {
 		return a.resetProgress()
 	}
-	if a.stepCount++; a.archived.HistoryID == 0 || a.stepCount > stepsPerListing && a.checkpoint == nil {
+	if a.stepCount++; a.archived.HistoryID == 0 || a.stepCount > stepsPerListing {
 		if err := a.loadProgress(ctx, state); errors.Is(err, errRolledBack) {
 			return a.resetProgress() // The node has nothing to add. Only with a majority can it tell a rollback from its own lag.
 		} else if err != nil {
@@ -131,14 +130,12 @@ func (a *archiver) hasWorkingPredecessor(ctx context.Context, state *schema.Stat
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.LastStep)
 	defer cancel()
-	isPeerOutOfSpace := false
 	for _, peer := range node.listPeers(ctx) {
 		other := peer.status.Archiver
 		if other == nil {
 			continue
 		}
 		a.replica.archiveStatus.recordArchived(other.ArchivedSequence)
-		isPeerOutOfSpace = isPeerOutOfSpace || other.IsOutOfSpace
 		successTime := time.Now().Add(-time.Duration(other.SuccessAgeMs) * time.Millisecond)
 		// A node without a majority succeeds too, but only with the commands that it has.
 		isPredecessor := int(peer.status.NodeIndex) < node.config.NodeIndex && peer.status.Phase == indexrpc.NodeStatus_SERVING
@@ -146,7 +143,6 @@ func (a *archiver) hasWorkingPredecessor(ctx context.Context, state *schema.Stat
 			a.predecessorTime = successTime
 		}
 	}
-	a.replica.archiveStatus.recordPeerOutOfSpace(isPeerOutOfSpace)
 	interval := max(getMaintenanceInterval(state), minTakeoverInterval)
 	return rank > 0 && time.Since(a.predecessorTime) < time.Duration(rank)*interval+interval/2
 }
@@ -158,11 +154,38 @@ func (a *archiver) loadProgress(ctx context.Context, state *schema.State) error 
 		return err
 	}
 	catalog := archive.NewCatalog(files)
-	a.archiveProgress = archiveProgress{needsPruning: len(catalog.ListObsoleteFiles(state.HistoryId, state.ParentHistoryId)) > 0}
-	if a.archived = catalog.GetHistory(state.HistoryId).Summarize(); a.archived.Sequence == 0 {
+	summary := catalog.GetHistory(state.HistoryId).Summarize()
+	if a.checkpoint != nil {
+		a.correctProgress(summary)
+		return nil
+	}
+	a.archiveProgress = archiveProgress{
+		archived: summary, needsCheckpoint: summary.HasInheritedCheckpoint,
+		needsPruning: len(catalog.ListObsoleteFiles(state.HistoryId, state.ParentHistoryId)) > 0,
+	}
+	if summary.Sequence > 0 {
+		return nil
+	}
+	parent := a.replica.node.config.RestorePoint
+	if state.ClusterVersion >= uint32(version.Cluster5) && parent.HistoryID == state.ParentHistoryId && catalog.HasPoint(parent) {
+		a.archived.Sequence, a.needsCheckpoint = parent.Sequence, true // A branch fits on full disks, unlike a checkpoint.
+	} else {
 		a.skipJournal(state.Sequence)
 	}
 	return nil
+}
+
+// correctProgress applies a listing while a checkpoint is being saved, which can wait for space indefinitely.
+func (a *archiver) correctProgress(summary archive.Summary) {
+	a.stepCount = 0
+	switch {
+	case summary.Sequence >= a.archived.Sequence:
+		a.hasGap = false
+	case summary.Sequence == 0:
+		a.hasGap = true
+	case !a.hasGap:
+		a.continueAfter(summary.Sequence)
+	}
 }
 
 // listFiles fails if the log may be a copy, whose commands must not be joined to those of the original.
@@ -189,9 +212,14 @@ func (a *archiver) recordSuccess() {
 	a.replica.archiveStatus.recordSuccess(sequence)
 }
 
+// continueAfter discards the pending commands. The next segment starts after sequence.
+func (a *archiver) continueAfter(sequence uint64) {
+	a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges = sequence, nil, 0, false
+}
+
 // skipJournal continues after sequence, and leaves the gap to a checkpoint.
 func (a *archiver) skipJournal(sequence uint64) {
-	a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges = sequence, nil, 0, false
+	a.continueAfter(sequence)
 	a.needsCheckpoint, a.hasGap = true, true
 }
 
@@ -208,24 +236,24 @@ func (a *archiver) saveJournal(ctx context.Context, appliedSequence uint64) erro
 			segmentBytes = min(segmentBytes, reserveSegmentBytes)
 		}
 		if len(a.pending) >= segmentBytes || isAtEnd && a.hasPendingChanges {
-			last := archive.Point{HistoryID: a.archived.HistoryID, Sequence: lastSequence}
-			err := archive.SaveSegment(ctx, a.storage, a.archived.Sequence+1, last, a.pending)
+			err := a.savePending(ctx)
 			if rpc.CodeOf(err) == rpc.NoSpace && !a.lacksSpace {
-				a.lacksSpace, a.pending, a.pendingCount, a.hasPendingChanges = true, nil, 0, false
+				a.lacksSpace = true
+				a.continueAfter(a.archived.Sequence)
 				continue
 			} else if err != nil {
 				return err
 			}
 			a.archived.JournalBytes += int64(len(a.pending))
 			a.archived.SegmentCount++
-			a.archived.Sequence, a.pending, a.pendingCount, a.hasPendingChanges = lastSequence, nil, 0, false
+			a.continueAfter(lastSequence)
 			a.recordSuccess()
 		}
 		if isAtEnd {
 			a.recordSuccess()
 			return nil
 		}
-		records, err := a.replica.journal.Read(&a.cursor, lastSequence+1, int64(min(segmentBytes, a.replica.node.config.Limits.PageBytes)))
+		records, err := a.readCommands(ctx, lastSequence+1, min(segmentBytes, a.replica.node.config.Limits.PageBytes))
 		if needsCheckpoint(err) {
 			a.skipJournal(appliedSequence)
 			return nil
@@ -234,9 +262,43 @@ func (a *archiver) saveJournal(ctx context.Context, appliedSequence uint64) erro
 		}
 		for _, record := range records {
 			a.pending, a.hasPendingChanges = record.AppendTo(a.pending), a.hasPendingChanges || changesRows(record.Command)
-			a.pendingCount++
+			if a.pendingCount++; len(a.pending) >= segmentBytes {
+				break
+			}
 		}
 	}
+}
+
+// followsRestorePoint reports whether firstSequence is the first command after the restore of this index.
+func (a *archiver) followsRestorePoint(firstSequence uint64) bool {
+	point := a.replica.node.config.RestorePoint
+	return point != archive.Point{} && firstSequence == point.Sequence+1
+}
+
+func (a *archiver) savePending(ctx context.Context) error {
+	last := archive.Point{HistoryID: a.archived.HistoryID, Sequence: a.archived.Sequence + a.pendingCount}
+	if a.followsRestorePoint(a.archived.Sequence + 1) {
+		return archive.SaveBranch(ctx, a.storage, a.replica.node.config.RestorePoint, last, a.pending)
+	}
+	return archive.SaveSegment(ctx, a.storage, a.archived.Sequence+1, last, a.pending)
+}
+
+// readCommands takes from a peer what the node's own journal lacks, as after the copy of a checkpoint. Otherwise
+// the archive would need a new checkpoint, for which full disks have no space.
+func (a *archiver) readCommands(ctx context.Context, firstSequence uint64, maxBytes int) ([]journal.Record, error) {
+	node := a.replica.node
+	if a.followsRestorePoint(firstSequence) {
+		return []journal.Record{node.config.newRestoreRecord()}, nil
+	}
+	records, err := a.replica.journal.Read(&a.cursor, firstSequence, int64(maxBytes))
+	if needsCheckpoint(err) {
+		for _, source := range node.listPeers(ctx) {
+			if fetched, _, fetchErr := node.readPeerJournal(ctx, source.client, firstSequence); fetchErr == nil {
+				return fetched, nil
+			}
+		}
+	}
+	return records, err
 }
 
 func changesRows(encoded []byte) bool {

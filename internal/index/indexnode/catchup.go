@@ -93,15 +93,9 @@ func (r *replica) fetchJournalFrom(ctx context.Context, source *rpc.Client, targ
 			return nil
 		}
 		start := time.Now()
-		callContext, cancel := context.WithTimeout(ctx, journalPageTimeout)
-		response, err := indexrpc.ReadJournal.Call(callContext, source, &indexrpc.ReadJournalRequest{Requester: r.node.config.newRequester(), FirstSequence: lastSequence + 1})
-		cancel()
+		records, size, err := r.node.readPeerJournal(ctx, source, lastSequence+1)
 		if err != nil {
-			return fmt.Errorf("%w: read the journal of %s: %w", errPeerFailed, source.Address(), err)
-		}
-		records, size := journal.DecodeRecords(response.Records, lastSequence+1)
-		if len(records) == 0 {
-			return fmt.Errorf("%w: %s sent no valid command %d", errPeerFailed, source.Address(), lastSequence+1)
+			return err
 		}
 		for _, record := range records {
 			if err := r.journal.Append(record); err != nil {
@@ -117,6 +111,21 @@ func (r *replica) fetchJournalFrom(ctx context.Context, source *rpc.Client, targ
 		}
 		r.node.limitRate(ctx, start, size)
 	}
+}
+
+// readPeerJournal returns at least one command from firstSequence on and their encoded size, or errPeerFailed.
+func (n *Node) readPeerJournal(ctx context.Context, source *rpc.Client, firstSequence uint64) (_ []journal.Record, size int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, journalPageTimeout)
+	defer cancel()
+	response, err := indexrpc.ReadJournal.Call(ctx, source, &indexrpc.ReadJournalRequest{Requester: n.config.newRequester(), FirstSequence: firstSequence})
+	if err != nil {
+		return nil, 0, fmt.Errorf("%w: read the journal of %s: %w", errPeerFailed, source.Address(), err)
+	}
+	records, size := journal.DecodeRecords(response.Records, firstSequence)
+	if len(records) == 0 {
+		return nil, 0, fmt.Errorf("%w: %s sent no valid command %d", errPeerFailed, source.Address(), firstSequence)
+	}
+	return records, size, nil
 }
 
 // copyCheckpoint creates generation from the checkpoint of the most advanced peer that supplies one.

@@ -24,7 +24,7 @@ const (
 // committed the file's tombstone, which also refuses an upload that is still running.
 //
 // A file waits until a restore point has its due time, and so the command that made it garbage. Otherwise a
-// restore would bring back its name. It does not wait for a restore point that lacks space, which only deletes can free.
+// restore would bring back its name.
 func (r *replica) collectGarbage(ctx context.Context, _ *schema.State) error {
 	var (
 		last          *schema.Garbage

@@ -139,6 +139,7 @@ func (r *replica) compareWithArchive(ctx context.Context, state *schema.State, f
 	if err != nil {
 		return err
 	}
+	files = archive.IgnoreErrorsOfNamedFiles(files)
 	catalog := archive.NewCatalog(files)
 	own := catalog.GetHistory(state.HistoryId)
 	if lastSequence := own.GetLastSequence(); lastSequence > state.Sequence {
@@ -158,7 +159,7 @@ func (r *replica) compareWithArchive(ctx context.Context, state *schema.State, f
 		}
 	}
 	isWaived := func(file archive.File) bool { return waiver.hasFile(file.ID) }
-	if err := archive.CheckAvailable(slices.DeleteFunc(slices.Clone(files), isWaived)); err != nil {
+	if err := archive.CheckAvailable(slices.DeleteFunc(files, isWaived)); err != nil {
 		return fmt.Errorf(`%w; start its volume servers, or see "smalti admin index delete-unreadable"`, err)
 	}
 	if hasHistory(state) || waiver != nil || config.Files == nil {

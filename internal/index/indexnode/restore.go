@@ -19,10 +19,7 @@ func (c Config) restoreState(ctx context.Context) (replog.Changes, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := journal.Record{Sequence: c.RestorePoint.Sequence + 1}
-	if last.Command, err = schema.NewCommand(&schema.Command_RecordRestore{RecordRestore: &schema.RecordRestore{}}).MarshalVT(); err != nil {
-		return nil, err
-	}
+	last := c.newRestoreRecord()
 	return counter(last.Sequence), c.createState(1, func(store *pebblestore.Store) error {
 		if err := LoadArchive(ctx, reader, store); err != nil {
 			return err
@@ -32,6 +29,13 @@ func (c Config) restoreState(ctx context.Context) (replog.Changes, error) {
 		}
 		return store.Flush()
 	})
+}
+
+// newRestoreRecord returns the command that follows c.RestorePoint. No journal has it.
+func (c Config) newRestoreRecord() journal.Record {
+	// Generated proto3 code does not fail.
+	command, _ := schema.NewCommand(&schema.Command_RecordRestore{RecordRestore: &schema.RecordRestore{}}).MarshalVT()
+	return journal.Record{Sequence: c.RestorePoint.Sequence + 1, Command: command}
 }
 
 // LoadArchive fills an empty store with the state that reader leads to.

@@ -354,9 +354,7 @@ type ArchiverStatus struct {
 	// The newest restore point has every change up to this command. It is 0 until there is a complete checkpoint.
 	ArchivedSequence uint64 `protobuf:"varint,1,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// The time since the node last saved a file, or found nothing to save.
-	SuccessAgeMs int64 `protobuf:"varint,2,opt,name=success_age_ms,json=successAgeMs,proto3" json:"success_age_ms,omitempty"`
-	// is_out_of_space is set while the restore point cannot advance for lack of space on the volume disks.
-	IsOutOfSpace  bool `protobuf:"varint,3,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
+	SuccessAgeMs  int64 `protobuf:"varint,2,opt,name=success_age_ms,json=successAgeMs,proto3" json:"success_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,13 +401,6 @@ func (x *ArchiverStatus) GetSuccessAgeMs() int64 {
 		return x.SuccessAgeMs
 	}
 	return 0
-}
-
-func (x *ArchiverStatus) GetIsOutOfSpace() bool {
-	if x != nil {
-		return x.IsOutOfSpace
-	}
-	return false
 }
 
 type DigestSample struct {
@@ -1026,11 +1017,10 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\aJOINING\x10\x02\x12\v\n" +
 	"\aLAGGING\x10\x03\x12\v\n" +
 	"\aSERVING\x10\x04\x12\f\n" +
-	"\bISOLATED\x10\x05\"\x8a\x01\n" +
+	"\bISOLATED\x10\x05\"c\n" +
 	"\x0eArchiverStatus\x12+\n" +
 	"\x11archived_sequence\x18\x01 \x01(\x04R\x10archivedSequence\x12$\n" +
-	"\x0esuccess_age_ms\x18\x02 \x01(\x03R\fsuccessAgeMs\x12%\n" +
-	"\x0fis_out_of_space\x18\x03 \x01(\bR\fisOutOfSpace\"B\n" +
+	"\x0esuccess_age_ms\x18\x02 \x01(\x03R\fsuccessAgeMs\"B\n" +
 	"\fDigestSample\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"I\n" +
