@@ -57,7 +57,7 @@ func (d *disaster) run() {
 
 	restored := d.startSite(4, restoreFlag)
 	restored.requireFailure(2, "--accept-loss", "restore", d.location)
-	d.restoreUnderFaults(restored, "restore", d.location, "--accept-loss", "--access-keys", d.source.S3AccessKey,
+	d.restoreUnderFaults(restored, "restore", d.location, "--accept-loss", "--access-keys", d.source.S3AccessKey, "--read-keys=private",
 		"--exclude", writeLines(t, excluded[0].ID, excluded[1].ID))
 	restored.requireFiles(d.files)
 	restored.connectToS3(d.source).requireObjects(d.objects, "Last-Modified")

@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -241,4 +245,47 @@ func TestDeletesCountIfThePreviousBackupHasNoMap(t *testing.T) {
 	counts := s.backUpTo(objects).Manifest.RecentDeletes
 	require.Len(t, counts, 1)
 	require.EqualValues(t, 2, counts[0].FileCount)
+}
+
+func TestTruncatedIDOfAFileThatWasNeverImportedIsRefused(t *testing.T) {
+	t.Parallel()
+	s, directory, listPath := startSite(t, cluster.Options{}, reservingFlag), t.TempDir(), filepath.Join(t.TempDir(), "ids.txt")
+	s.runCommand(0, "backup", directory)
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, os.WriteFile(listPath, []byte("7,abcd12345678\n7,abce123456"), 0o600))
+	restored.requireFailure(2, `line 2: "7,abce123456" may be a truncated file id`, "restore", directory, "--accept-loss", "--exclude", listPath)
+	restored.runCommand(0, "restore", directory, "--accept-loss", "--exclude", writeLines(t, "7,abcd12345678", "7,abce12345678"))
+	require.Len(t, restored.lookUpImport().State.DeletedKeys, 2)
+}
+
+func TestMapThatIsDamagedDuringARestoreIsNotReferenced(t *testing.T) {
+	t.Parallel()
+	s, objects := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil)
+	s.importNeedles(true, listNeedles(2)...)
+	source := s.backUpTo(objects)
+	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(s.lookUpImport().Parts[0].Volume))
+	require.NoError(t, err)
+	require.Len(t, volume.Segments, 1)
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	var isDamaged atomic.Bool
+	objects.CheckOperation = func(operation, name string) error {
+		if operation != "get" || !strings.HasPrefix(name, volume.Segments[0].Name) {
+			return nil
+		}
+		// The damage starts once the restore has created the import volume.
+		imported, err := protocol.LookupImport.CallAny(t.Context(), restored.store.MetadataNodes(), &protocol.LookupImportRequest{Source: importedVolume})
+		if err == nil && len(imported.Parts) > 0 {
+			isDamaged.Store(true)
+			return syscall.EIO
+		}
+		return err
+	}
+	require.NoError(t, restored.restoreFrom(source, true))
+	require.True(t, isDamaged.Load())
+	imported := restored.lookUpImport()
+	require.Zero(t, imported.State.GetMapFile())
+	require.True(t, imported.Settings.IsSuspended)
+	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
+	restored.importNeedles(true, listNeedles(2)...)
+	restored.requireNeedles(nil, listNeedles(2)...)
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -134,6 +135,39 @@ func TestOnlyNamedAccessKeysAreRestored(t *testing.T) {
 		response, err := restored.connectToS3(s).SendRequest(t.Context(), http.MethodGet, "/photos", nil)
 		return err == nil && response.Status == http.StatusOK
 	}, waitTimeout, 10*time.Millisecond)
+}
+
+func TestRestoreRevivesNoRevokedReadKeyOrPublicAccess(t *testing.T) {
+	t.Parallel()
+	s, directory := startSite(t, cluster.Options{HasIndex: true}), t.TempDir()
+	s.RunCommand("admin", "collection", "create", "stories", "--private")
+	readKey, files := s.RunCommand("admin", "collection", "key", "stories"), saveFiles(t, s.store.WithCollection("stories"), 1, 100)
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
+	s.connectToS3(s).requireStatus(http.StatusOK, http.MethodPut, "/photos/cat.jpg", []byte("cat"))
+	s.RunCommand("admin", "bucket", "set", "photos", "--public")
+	s.runCommand(0, "backup", directory)
+
+	restored, arguments := startSite(t, cluster.Options{HasIndex: true}, restoreFlag), []string{"restore", directory, "--accept-loss"}
+	readAnonymously := func() int {
+		status, _ := cluster.SendRequest(http.MethodGet, restored.connectToS3(restored).Endpoint+"/photos/cat.jpg", nil, "")
+		return status
+	}
+	_, report := restored.runCommand(0, arguments...)
+	assert.NotEqual(t, readKey, restored.RunCommand("admin", "collection", "key", "stories"))
+	require.Equal(t, http.StatusForbidden, readAnonymously())
+	require.Contains(t, report, "the read key of the collection stories")
+	require.Contains(t, report, "the public access to the bucket photos")
+	restored.requireFiles(files)
+
+	restored.requireFailure(2, `no private collection "typo"`, append(arguments, "--read-keys=typo")...)
+	restored.requireFailure(2, `no bucket "typo"`, append(arguments, "--public-buckets=typo")...)
+	arguments = append(arguments, "--read-keys=stories", "--public-buckets=photos")
+	// The flags apply after the end of a restore, and in its first run.
+	for _, restored = range []*site{restored, startSite(t, cluster.Options{HasIndex: true}, restoreFlag)} {
+		restored.runCommand(0, arguments...)
+		require.Equal(t, readKey, restored.RunCommand("admin", "collection", "key", "stories"))
+		cluster.WaitUntil(t, waitTimeout, "the bucket is public", func() bool { return readAnonymously() == http.StatusOK })
+	}
 }
 
 func TestExcludedIDOfAnUnreadableVolumeCostsOnlyThatVolume(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (
@@ -70,8 +71,8 @@ func (l *Load) loadRows(ctx context.Context, load *schema.LoadRows) (schema.Stat
 	return result.GetStatus(), err
 }
 
-// visitLoads calls visit with the operations of a load, except for its first and last. The receiver may be nil.
-func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, visit func(*schema.LoadRows) error) error {
+// visitLoads calls visit with the operations of a load, except for its first and last. The receiver and onPublicBucket may be nil.
+func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, onPublicBucket func(name string), visit func(*schema.LoadRows) error) error {
 	if s == nil {
 		return nil
 	}
@@ -85,10 +86,13 @@ func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, visit f
 		}
 		pending, pendingBytes := new(schema.LoadRows), 0
 		err = names.ExportRows(reader, isSelected, func(row *schema.Row) (err error) {
-			if s.OmitsBucketSettings {
-				if row, err = names.RemoveBucketSettings(row); row == nil || err != nil {
-					return err
-				}
+			if s.OmitsBucketConfigs && names.IsBucketConfig(row) {
+				return nil
+			}
+			if name, err := names.RemovePublicAccess(row); err != nil {
+				return err
+			} else if name != "" && onPublicBucket != nil {
+				onPublicBucket(name)
 			}
 			if pendingBytes > 0 && pendingBytes+row.SizeVT() > loadBytes {
 				err = visit(pending)
@@ -106,20 +110,21 @@ func (s *Snapshot) visitLoads(isSelected func(*names.StoredObject) bool, visit f
 
 // CheckLoad fails if an index would refuse an operation of the load of s. The receiver may be nil.
 func (s *Snapshot) CheckLoad() error {
-	return s.visitLoads(func(*names.StoredObject) bool { return true }, func(load *schema.LoadRows) error {
+	return s.visitLoads(func(*names.StoredObject) bool { return true }, nil, func(load *schema.LoadRows) error {
 		load.LoadId = 1
 		return newLoadOperation(load).Check()
 	})
 }
 
 // Finish writes the buckets of snapshot, which may be nil, and its objects for which isSelected holds.
-func (l *Load) Finish(ctx context.Context, snapshot *Snapshot, isSelected func(*names.StoredObject) bool) error {
+// All buckets are private, since the source may have revoked any access after the backup. onPublicBucket, unless nil, gets those that were not.
+func (l *Load) Finish(ctx context.Context, snapshot *Snapshot, isSelected func(*names.StoredObject) bool, onPublicBucket func(name string)) error {
 	if l.isFinished {
 		return nil
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLoads)
-	err := snapshot.visitLoads(isSelected, func(load *schema.LoadRows) error {
+	err := snapshot.visitLoads(isSelected, onPublicBucket, func(load *schema.LoadRows) error {
 		group.Go(func() error {
 			_, err := l.loadRows(groupCtx, load)
 			return err
@@ -152,6 +157,26 @@ func (i *Index) CreateAccessKeys(ctx context.Context, keys []*schema.AccessKey) 
 	for _, key := range keys {
 		if _, err := i.apply(ctx, &schema.Operation{Kind: &schema.Operation_CreateAccessKey{CreateAccessKey: key}}, schema.Status_ALREADY_EXISTS); err != nil {
 			return fmt.Errorf("create the access key %q: %w", key.Id, err)
+		}
+	}
+	return nil
+}
+
+// MakeBucketsPublic follows the end of a load. The receiver may be nil.
+func (i *Index) MakeBucketsPublic(ctx context.Context, bucketNames []string) error {
+	if i == nil && len(bucketNames) > 0 {
+		return errors.New("the cluster needs a name index for public buckets")
+	}
+	for _, name := range bucketNames {
+		found, err := i.query(ctx, &schema.Query{Kind: &schema.Query_GetBucket{GetBucket: &schema.GetBucket{Name: name}}}, schema.Status_NO_SUCH_BUCKET)
+		if err != nil {
+			return err
+		} else if found.Status != schema.Status_OK {
+			return rpc.Errorf(rpc.InvalidArgument, "the restored index has no bucket %q to make public", name)
+		}
+		change := &schema.ConfigureBucket{BucketId: found.Bucket.Id, IsPublic: new(true)}
+		if _, err := i.apply(ctx, &schema.Operation{Kind: &schema.Operation_ConfigureBucket{ConfigureBucket: change}}); err != nil {
+			return fmt.Errorf("make the bucket %q public: %w", name, err)
 		}
 	}
 	return nil

@@ -37,8 +37,8 @@ func (a savedArchive) ReadFile(ctx context.Context, id fileid.ID) ([]byte, error
 
 // Snapshot is a state of the index from a backup, in a temporary directory.
 type Snapshot struct {
-	// OmitsBucketSettings makes a load create the buckets private and without a configuration.
-	OmitsBucketSettings bool
+	// OmitsBucketConfigs makes a load create the buckets without a configuration.
+	OmitsBucketConfigs bool
 
 	store     *pebblestore.Store
 	directory string

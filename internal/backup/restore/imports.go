@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -20,7 +22,7 @@ func (r *restore) indexImports(ctx context.Context) {
 	}
 }
 
-// readImportState returns the state with which all of parts are created. No later run can change it, so it names only a map that can be restored.
+// readImportState returns the state with which all of parts are created. It names only a map that can be restored.
 // Without a map, the next pass copies the volume again. After a cutover, the end of the restore first suspends the import.
 func (r *restore) readImportState(ctx context.Context, parts []*repository.VolumeSummary) (*protocol.ImportState, error) {
 	state, err := r.Repository.ReadImportState(ctx, parts)
@@ -50,4 +52,22 @@ func (r *restore) isMapUsable(ctx context.Context, state *protocol.ImportState, 
 	}
 	_, isFound, err := r.Repository.ReadMap(ctx, r.Manifest, state)
 	return isFound, err
+}
+
+// discardSkippedMap follows the uploads to the volume of summary. Its map may have been damaged after readImportState, which release 0.4.0 also lacks.
+func (r *restore) discardSkippedMap(ctx context.Context, summary *repository.VolumeSummary) error {
+	if summary.ImportSource == 0 {
+		return nil
+	}
+	export, err := clusterclient.Call(ctx, r.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: summary.Volume})
+	if err != nil {
+		return err
+	}
+	mapVolume, key := protocol.UnpackFile(export.Description.GetImport().GetMapFile())
+	if mapVolume != summary.Volume || bitmap.Bitmap(export.Committed).Contains(key) {
+		return nil
+	}
+	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
+		Action: protocol.ChangeRestoreRequest_DISCARD_MAP, Volume: &protocol.VolumeDescription{Id: summary.Volume},
+	})
 }

@@ -70,10 +70,10 @@ func (r *restore) openEarlierNames(ctx context.Context, damage error) (restoredN
 		} else if err != nil {
 			return restoredNames{}, err
 		}
-		// A bucket may have been made private since, or have lost a lifecycle rule.
-		snapshot.OmitsBucketSettings = true
+		// A bucket may have lost a lifecycle rule since.
+		snapshot.OmitsBucketConfigs = true
 		r.OnSkip(0, fmt.Errorf("the name index is that of the last backup before %s; repeat the S3 deletes since that backup; "+
-			"all buckets are private, and have no lifecycle rules, CORS rules or tags: %w",
+			"the buckets have no lifecycle rules, CORS rules or tags: %w",
 			time.UnixMilli(point.SupersededTimeMs).UTC().Format(time.RFC3339), damage))
 		return restoredNames{isLoadable: true, snapshot: snapshot, liveFiles: liveFiles}, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -43,6 +44,11 @@ type Config struct {
 	ExcludedIDs []fileid.ID
 	// AccessKeys are the only S3 access keys that are restored, since the source may have revoked any after the backup.
 	AccessKeys []*schema.AccessKey
+	// ReadKeys has, by collection, the only read keys that are restored. Each other private collection gets a new one.
+	ReadKeys map[string]string
+	// PublicBuckets are the only buckets that become public. OnPublicBucket, unless nil, gets those that are public in the backup.
+	PublicBuckets  []string
+	OnPublicBucket func(name string)
 	// SkipsDamage gives up the files that the backup cannot supply, or whose volume takes no more.
 	SkipsDamage bool
 	// OnSkip reports what SkipsDamage gives up. Calls are concurrent.
@@ -80,7 +86,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		err := errors.Join(r.excludeAfterFinish(ctx), r.createKeysAfterFinish(ctx))
+		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.grantBucketAccessAfterFinish(ctx))
 		return err == nil, err
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -92,6 +98,9 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	if err := r.restoreReadKeys(ctx); err != nil {
+		return false, err
+	}
 	backupNames, err := r.openNames(ctx)
 	if err != nil {
 		return false, err
@@ -99,7 +108,12 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	defer backupNames.snapshot.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	if load != nil && r.Volumes.First == 1 && backupNames.isLoadable {
-		group.Go(func() error { return load.Finish(groupCtx, backupNames.snapshot, backupNames.isSelected) })
+		group.Go(func() error {
+			if err := load.Finish(groupCtx, backupNames.snapshot, backupNames.isSelected, r.OnPublicBucket); err != nil {
+				return err
+			}
+			return index.MakeBucketsPublic(groupCtx, r.PublicBuckets)
+		})
 	}
 	group.Go(func() error { return r.restoreVolumes(groupCtx) })
 	err = group.Wait()
@@ -112,8 +126,8 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	return r.finish(ctx, index)
 }
 
-func (r *restore) createKeysAfterFinish(ctx context.Context) error {
-	if len(r.AccessKeys) == 0 {
+func (r *restore) grantBucketAccessAfterFinish(ctx context.Context) error {
+	if len(r.AccessKeys)+len(r.PublicBuckets) == 0 {
 		return nil
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -121,7 +135,27 @@ func (r *restore) createKeysAfterFinish(ctx context.Context) error {
 		return err
 	}
 	defer index.Close()
-	return index.CreateAccessKeys(ctx, r.AccessKeys)
+	return errors.Join(index.CreateAccessKeys(ctx, r.AccessKeys), index.MakeBucketsPublic(ctx, r.PublicBuckets))
+}
+
+// restoreReadKeys applies ReadKeys to collections that exist.
+func (r *restore) restoreReadKeys(ctx context.Context) error {
+	if len(r.ReadKeys) == 0 {
+		return nil
+	}
+	cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
+	if err != nil {
+		return err
+	}
+	for _, settings := range cluster.Collections {
+		if key := r.ReadKeys[settings.Name]; key != "" && key != settings.ReadKey {
+			request := &protocol.ConfigureCollectionRequest{Name: settings.Name, ReadKey: key, PreviousReadKey: settings.ReadKey}
+			if _, err := clusterclient.Call(ctx, r.Cluster, protocol.ConfigureCollection, request); err != nil {
+				return fmt.Errorf("restore the read key of the collection %q: %w", settings.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // excludeAfterFinish deletes the excluded files of a finished restore. It fails if some are not known and may be served.
@@ -187,15 +221,16 @@ func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescriptio
 
 func (r *restore) configureCollection(ctx context.Context, cluster *protocol.ClusterDescription, settings *protocol.Collection) error {
 	request := &protocol.ConfigureCollectionRequest{
-		Name: settings.Name, TtlSeconds: &settings.TtlSeconds, QuotaBytes: &settings.QuotaBytes, CacheMaxAgeSeconds: settings.CacheMaxAgeSeconds, ReadKey: settings.ReadKey,
+		Name: settings.Name, TtlSeconds: &settings.TtlSeconds, QuotaBytes: &settings.QuotaBytes, CacheMaxAgeSeconds: settings.CacheMaxAgeSeconds,
 	}
 	switch index := slices.IndexFunc(cluster.Collections, func(existing *protocol.Collection) bool { return existing.Name == settings.Name }); {
 	case index < 0:
 		request.Creates, request.IsPrivate = settings.Name != "", settings.IsPrivate
+		if settings.IsPrivate {
+			request.ReadKey = collection.GenerateReadKey()
+		}
 	case cluster.Collections[index].IsPrivate != settings.IsPrivate:
 		return errors.New("the cluster has one with this name and another privacy; bootstrap a new cluster")
-	default:
-		request.PreviousReadKey = cluster.Collections[index].ReadKey
 	}
 	_, err := clusterclient.Call(ctx, r.Cluster, protocol.ConfigureCollection, request)
 	return err

@@ -127,6 +127,9 @@ func (r *restore) restoreVolume(ctx context.Context, summary *repository.VolumeS
 	if err := r.uploadFiles(ctx, volume, stored.Subtract(tombstones).Subtract(export.Committed).Subtract(export.Deleted)); err != nil {
 		return err
 	}
+	if err := r.discardSkippedMap(ctx, summary); err != nil {
+		return err
+	}
 	if export.Description != nil && !export.IsBeingRestored {
 		return nil
 	}

@@ -36,6 +36,8 @@ const (
 	ChangeRestoreRequest_SEAL_VOLUME ChangeRestoreRequest_Action = 3
 	// Applies import_settings. The ids below next_volume without a volume count as dropped, except for skipped_volumes.
 	ChangeRestoreRequest_FINISH ChangeRestoreRequest_Action = 4
+	// Gives up the map of an import if it is a file of the volume with the id of volume. From cluster version 5 on.
+	ChangeRestoreRequest_DISCARD_MAP ChangeRestoreRequest_Action = 5
 )
 
 // Enum value maps for ChangeRestoreRequest_Action.
@@ -46,6 +48,7 @@ var (
 		2: "CREATE_VOLUME",
 		3: "SEAL_VOLUME",
 		4: "FINISH",
+		5: "DISCARD_MAP",
 	}
 	ChangeRestoreRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"CREATE_VOLUME":      2,
 		"SEAL_VOLUME":        3,
 		"FINISH":             4,
+		"DISCARD_MAP":        5,
 	}
 )
 
@@ -1123,7 +1127,7 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12$\n" +
 	"\x0elatest_time_ms\x18\a \x01(\x03R\flatestTimeMs\x12*\n" +
 	"\x11is_being_restored\x18\b \x01(\bR\x0fisBeingRestored\x12\x1b\n" +
-	"\tis_waived\x18\x14 \x01(\bR\bisWaived\"\x82\x04\n" +
+	"\tis_waived\x18\x14 \x01(\bR\bisWaived\"\x93\x04\n" +
 	"\x14ChangeRestoreRequest\x12D\n" +
 	"\x06action\x18\x01 \x01(\x0e2,.smalti.protocol.ChangeRestoreRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
@@ -1135,14 +1139,15 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vnext_volume\x18\a \x01(\rR\n" +
 	"nextVolume\x12G\n" +
-	"\x0fskipped_volumes\x18\b \x03(\v2\x1e.smalti.protocol.VolumeIDRangeR\x0eskippedVolumes\"[\n" +
+	"\x0fskipped_volumes\x18\b \x03(\v2\x1e.smalti.protocol.VolumeIDRangeR\x0eskippedVolumes\"l\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x02\x12\x0f\n" +
 	"\vSEAL_VOLUME\x10\x03\x12\n" +
 	"\n" +
-	"\x06FINISH\x10\x04\"O\n" +
+	"\x06FINISH\x10\x04\x12\x0f\n" +
+	"\vDISCARD_MAP\x10\x05\"O\n" +
 	"\x18IssueRestoreTokenRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\rR\bfirstKeyB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"

@@ -13,6 +13,7 @@ import (
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -84,6 +85,15 @@ type listRow struct {
 
 func (r *lineReader) listRows(yield func(listRow) bool) {
 	r.listLines(func(line string) bool { return yield(listRow{r.lineNumber, line}) })
+}
+
+// parseWholeID is parseRowID for the last line read. It refuses an id that may be truncated, which can be the valid spelling of another key.
+func (r *lineReader) parseWholeID(line string) (fileid.ID, error) {
+	id, err := parseRowID(line)
+	if err == nil && r.isUnterminated && (id.IsNeedle || !strings.Contains(line, id.String())) {
+		err = fmt.Errorf("%q may be a truncated file id; end a complete list with a line break", line)
+	}
+	return id, err
 }
 
 // annotateError adds the line number, if it is not 0, to err, which may be nil.

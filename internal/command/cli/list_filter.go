@@ -120,11 +120,7 @@ func (c *ListCommand) readCandidates(settings *protocol.ImportSettings) (*fileSe
 	defer file.Close()
 	candidates, input := newFileSet(), newLineReader(file)
 	for row := range input.listRows {
-		id, err := parseRowID(row.text)
-		// A truncated id can be the valid spelling of another key.
-		if err == nil && input.isUnterminated && (id.IsNeedle || !strings.Contains(row.text, id.String())) {
-			err = fmt.Errorf("%q may be a truncated file id; end a complete list with a line break", row.text)
-		}
+		id, err := input.parseWholeID(row.text)
 		if err != nil {
 			return nil, row.annotateError(err)
 		}

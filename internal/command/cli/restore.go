@@ -22,16 +22,18 @@ import (
 
 // RestoreCommand is "smalti restore".
 type RestoreCommand struct {
-	Source       string   `arg:"" help:"A directory or s3://BUCKET/PREFIX."`
-	AcceptLoss   bool     `env:"-" group:"Whole cluster" help:"Accept that the uploads and deletes after the start of the last backup are undone."`
-	Exclude      string   `env:"-" group:"Whole cluster" type:"rawpath" placeholder:"FILE" help:"Ids that stay deleted, one on each line, or - for standard input."`
-	AccessKeys   []string `env:"-" group:"Whole cluster" placeholder:"ID" help:"Restore these S3 access keys. Name only keys that were not revoked since the backup."`
-	SkipDamaged  bool     `env:"-" group:"Whole cluster" help:"Finish without the files that cannot be restored. They then get 404."`
-	DeletedSince string   `env:"-" group:"Deleted files" placeholder:"TIME" help:"Save the files that were deleted since then under new ids, such as 2027-01-09T12:00:00Z or 3h."`
-	IDs          string   `name:"ids" env:"-" group:"Deleted files" type:"rawpath" placeholder:"FILE" help:"Select these ids, one on each line, or - for standard input."`
-	Collection   []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the files of these collections, such as default."`
-	Bucket       []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the objects of these S3 buckets."`
-	Prefix       string   `env:"-" group:"Deleted files" help:"With --bucket, select only the names with this prefix."`
+	Source        string   `arg:"" help:"A directory or s3://BUCKET/PREFIX."`
+	AcceptLoss    bool     `env:"-" group:"Whole cluster" help:"Accept that the uploads and deletes after the start of the last backup are undone."`
+	Exclude       string   `env:"-" group:"Whole cluster" type:"rawpath" placeholder:"FILE" help:"Ids that stay deleted, one on each line, or - for standard input."`
+	AccessKeys    []string `env:"-" group:"Whole cluster" placeholder:"ID" help:"Restore these S3 access keys. Name only keys that were not revoked since the backup."`
+	ReadKeys      []string `env:"-" group:"Whole cluster" placeholder:"COLLECTION" help:"Restore the read keys of these collections. Name only keys that were not replaced since the backup."`
+	PublicBuckets []string `env:"-" group:"Whole cluster" placeholder:"NAME" help:"Make these S3 buckets public. All others are restored as private."`
+	SkipDamaged   bool     `env:"-" group:"Whole cluster" help:"Finish without the files that cannot be restored. They then get 404."`
+	DeletedSince  string   `env:"-" group:"Deleted files" placeholder:"TIME" help:"Save the files that were deleted since then under new ids, such as 2027-01-09T12:00:00Z or 3h."`
+	IDs           string   `name:"ids" env:"-" group:"Deleted files" type:"rawpath" placeholder:"FILE" help:"Select these ids, one on each line, or - for standard input."`
+	Collection    []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the files of these collections, such as default."`
+	Bucket        []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the objects of these S3 buckets."`
+	Prefix        string   `env:"-" group:"Deleted files" help:"With --bucket, select only the names with this prefix."`
 	backupFlags
 }
 
@@ -52,8 +54,8 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	switch {
 	case c.DeletedSince == "" && (hasSelector || c.Prefix != ""):
 		return MarkUsageError(errors.New("--ids, --collection, --bucket and --prefix need --deleted-since"))
-	case c.DeletedSince != "" && (c.Exclude != "" || len(c.AccessKeys) > 0 || c.SkipDamaged || c.Volumes != nil):
-		return MarkUsageError(errors.New("--exclude, --access-keys, --skip-damaged and --volumes do not apply to --deleted-since"))
+	case c.DeletedSince != "" && (c.Exclude != "" || len(c.AccessKeys)+len(c.ReadKeys)+len(c.PublicBuckets) > 0 || c.SkipDamaged || c.Volumes != nil):
+		return MarkUsageError(errors.New("--exclude, --access-keys, --read-keys, --public-buckets, --skip-damaged and --volumes do not apply to --deleted-since"))
 	case c.DeletedSince != "" && !hasSelector, c.Prefix != "" && len(c.Bucket) == 0:
 		return MarkUsageError(errors.New("--deleted-since needs --ids, --collection or --bucket, and --prefix needs --bucket"))
 	}
@@ -91,7 +93,7 @@ func readIDList(path string) (ids []fileid.ID, err error) {
 	}
 	input := newLineReader(file)
 	for row := range input.listRows {
-		id, err := parseRowID(row.text)
+		id, err := input.parseWholeID(row.text)
 		if err != nil {
 			return nil, row.annotateError(err)
 		}
@@ -110,12 +112,25 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 	if err != nil {
 		return err
 	}
+	readKeys, err := c.selectReadKeys(source)
+	if err != nil {
+		return err
+	}
+	if len(c.PublicBuckets) > 0 && indexcopy.GetCurrentPoint(source.Manifest.Index) == nil {
+		return MarkUsageError(errors.New("--public-buckets: the backup has no bucket"))
+	}
 	if !c.AcceptLoss {
 		return MarkUsageError(fmt.Errorf("%s; pass --accept-loss to restore it into a cluster with --first-volume-id %d", loss, uint64(source.Manifest.VolumeCeiling)+1))
 	}
 	fmt.Fprintf(os.Stderr, "Restoring. The %s.\n", loss)
 	isFinished, err := restore.Run(ctx, restore.Config{
 		Source: source, Cluster: cluster, Volumes: c.getRange(), ExcludedIDs: excludedIDs, AccessKeys: accessKeys, SkipsDamage: c.SkipDamaged,
+		ReadKeys: readKeys, PublicBuckets: c.PublicBuckets,
+		OnPublicBucket: func(name string) {
+			if !slices.Contains(c.PublicBuckets, name) {
+				fmt.Fprintf(os.Stderr, "Omitted: the public access to the bucket %s. Unless it was made private, name it in --public-buckets.\n", name)
+			}
+		},
 		OnSkip: func(volume uint32, cause error) {
 			fmt.Fprintf(os.Stderr, "Skipped files of volume %d: %v\n", volume, cause)
 		},
@@ -149,6 +164,24 @@ func (c *RestoreCommand) selectAccessKeys(source restore.Source) (selected []*sc
 	for _, id := range c.AccessKeys {
 		if !slices.ContainsFunc(selected, func(key *schema.AccessKey) bool { return key.Id == id }) {
 			return nil, MarkUsageError(fmt.Errorf("--access-keys: the backup has no access key %q", id))
+		}
+	}
+	return selected, nil
+}
+
+// selectReadKeys returns the keys of the collections that --read-keys names, by name, and prints the other private collections.
+func (c *RestoreCommand) selectReadKeys(source restore.Source) (map[string]string, error) {
+	selected := map[string]string{}
+	for _, settings := range source.Manifest.Cluster.GetCollections() {
+		if settings.IsPrivate && slices.Contains(c.ReadKeys, settings.Name) {
+			selected[settings.Name] = settings.ReadKey
+		} else if settings.IsPrivate {
+			fmt.Fprintf(os.Stderr, "Omitted: the read key of the collection %s. Unless it was replaced, name the collection in --read-keys.\n", settings.Name)
+		}
+	}
+	for _, name := range c.ReadKeys {
+		if selected[name] == "" {
+			return nil, MarkUsageError(fmt.Errorf("--read-keys: the backup has no private collection %q", name))
 		}
 	}
 	return selected, nil

@@ -108,20 +108,21 @@ func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*
 	return s.err
 }
 
-// RemoveBucketSettings returns a row of ExportRows as it is for a private bucket without a configuration, or nil if that has no such row.
-func RemoveBucketSettings(row *schema.Row) (_ *schema.Row, err error) {
-	switch row.Key[0] {
-	case bucketConfigTable:
-		return nil, nil
-	case bucketTable:
-		bucket := new(schema.Bucket)
-		if err := bucket.UnmarshalVT(row.Value); err != nil {
-			return nil, err
-		}
-		bucket.IsPublic, row = false, &schema.Row{Key: row.Key}
-		row.Value, err = bucket.MarshalVT()
+// IsBucketConfig reports whether a row of ExportRows has the configuration of a bucket.
+func IsBucketConfig(row *schema.Row) bool { return row.Key[0] == bucketConfigTable }
+
+// RemovePublicAccess makes a row of ExportRows private. It returns the name of its bucket if that was public, or "".
+func RemovePublicAccess(row *schema.Row) (bucketName string, err error) {
+	if row.Key[0] != bucketTable {
+		return "", nil
 	}
-	return row, err
+	bucket := new(schema.Bucket)
+	if err := bucket.UnmarshalVT(row.Value); err != nil || !bucket.IsPublic {
+		return "", err
+	}
+	bucket.IsPublic = false
+	row.Value, err = bucket.MarshalVT()
+	return bucket.Name, err
 }
 
 // isLoadable reports whether ExportRows can return row.

@@ -26,15 +26,20 @@ func (t transition) publishImportLoss(previous, next *Volume, hasLostMap bool) {
 	if hasLostMap && current.GetIsSwitched() {
 		// Only the map translates the deletes since the cutover, so they must be repeated before the cutover is undone.
 		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
-		state := proto.CloneOf(current)
-		state.Revision, state.MapFile, state.MapVersion = state.Revision+1, 0, state.MapVersion+1
-		t.storeImportState(parts, state)
+		t.clearMap(current, parts)
 	}
 	if previous.Import.IsArchive || current == nil || current.IsSwitched {
 		return
 	}
 	// The map may name lost files, which SeaweedFS still has. Without a map, the next pass copies them again.
 	t.discardMap(current, parts)
+}
+
+// clearMap keeps any cutover.
+func (t transition) clearMap(current *protocol.ImportState, parts []*Volume) {
+	state := proto.CloneOf(current)
+	state.Revision, state.MapFile, state.MapVersion = state.Revision+1, 0, state.MapVersion+1
+	t.storeImportState(parts, state)
 }
 
 // discardMap also undoes the cutover.

@@ -92,6 +92,8 @@ func (t transition) changeRestore(command *ChangeRestore) error {
 	case request.Action == protocol.ChangeRestoreRequest_SEAL_VOLUME:
 		t.sealRestoredVolume(request.Volume.GetId())
 		return nil
+	case request.Action == protocol.ChangeRestoreRequest_DISCARD_MAP:
+		return t.discardRestoredMap(request.Volume.GetId())
 	case request.Action == protocol.ChangeRestoreRequest_FINISH:
 		return t.finishRestore(request, ids)
 	}
@@ -146,6 +148,17 @@ func (t transition) sealRestoredVolume(id uint32) {
 		t.withdraw(Withdrawal_SEAL, id, 0)
 		t.publishVolume(previous, volume)
 	}
+}
+
+// discardRestoredMap keeps a cutover, for which finishRestore then suspends the import.
+func (t transition) discardRestoredMap(id uint32) error {
+	if err := t.state.CheckVersion(version.Cluster5); err != nil {
+		return newInvalidError("the map in import volume %d is not restored: %v", id, err)
+	}
+	if volume, _, err := t.lookUpVolume(id); err == nil && volume.Import != nil && volume.hasMap(volume.Import) {
+		t.clearMap(t.getImport(volume.Import.Source))
+	}
+	return nil
 }
 
 func (t transition) finishRestore(request *protocol.ChangeRestoreRequest, ids *VolumeRange) error {
