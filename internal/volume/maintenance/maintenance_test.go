@@ -41,6 +41,7 @@ type fixture struct {
 	isPaused      atomic.Bool
 	hasHint       atomic.Bool
 	isUnreachable atomic.Bool // the other holders are
+	isComplete    atomic.Bool // at the last comparison with the sealed volume
 	missingCount  atomic.Uint32
 	finishedGrant atomic.Uint64
 	loadCount     atomic.Int64
@@ -85,7 +86,8 @@ func (f *fixture) TakeCorruptKeys() bitmap.Bitmap        { return nil }
 func (f *fixture) SetMissingCount(count uint32)          { f.missingCount.Store(count) }
 func (f *fixture) FinishCompaction(grant uint64, _ bool) { f.finishedGrant.Store(grant) }
 
-func (f *fixture) RecordComparison(uncommitted bitmap.Bitmap, _ bool) error {
+func (f *fixture) RecordComparison(uncommitted bitmap.Bitmap, isComplete bool) error {
+	f.isComplete.Store(isComplete)
 	f.uncommitted.Store(&uncommitted)
 	return nil
 }

@@ -197,6 +197,9 @@ func (r *reconciliation) planRepair(d difference, isMissingCountKnown bool) (pla
 			plan.reported = d.unheld.Intersect(r.previousUnheld)
 			plan.reported.AddAll(d.lost)
 		}
+		if d.unheld.Count() > 0 { // Only a comparison that finds nothing to repair records the verification.
+			plan.interval = activeInterval
+		}
 		r.previousUnheld, r.unconfirmed, r.wasUnsealed = nil, nil, false
 		return plan
 	}

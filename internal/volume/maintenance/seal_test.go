@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 func TestUploadsInFlightAtTheSealAreNotReportedAsMissing(t *testing.T) {
@@ -20,4 +21,14 @@ func TestUploadsInFlightAtTheSealAreNotReportedAsMissing(t *testing.T) {
 		require.Equal(t, sealed.unheld, plan.needed)
 		require.Equal(t, sealed.unheld, r.planRepair(sealed, true).reported, "after a failed repair")
 	}
+}
+
+func TestReplicaThatIsRepairedAfterTheSealIsRecordedAsComplete(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.storeFiles(0, 1)
+		f.addKeys(&f.committed, 0, 1) // The report of the third copy is in flight.
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
+		advanceTime(idleInterval)
+		require.True(t, f.isComplete.Load())
+	})
 }
