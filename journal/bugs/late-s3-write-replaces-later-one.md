@@ -16,11 +16,25 @@ Meanwhile the index refuses the batches of gateways of 0.4.0 that would move tha
 
 **Rejected.** A deadline in log time bounds the delay, but a client's retry arrives sooner than any deadline. The object's version is lost with a delete. To acknowledge an overtaken write without storing it is wrong after a conditional write.
 
-**What remains.** A gateway does not tell a waiting client from one whose close has not reached it: behind a partition, or behind a proxy that keeps the request. A request's date has a resolution of 1 s on the client's clock.
-Such a request is accepted for 15 minutes after its signature, or until its presigned URL expires, and can take effect after a later one. So can a conditional write whose condition holds again, as `If-None-Match: *` does after a delete.
-Two checks are not built. An interim response, whose TCP acknowledgment the gateway awaits, would reveal a partition, though not such a proxy. The `amz-sdk-invocation-id` of AWS SDKs would reveal a request that follows its own retry.
-A batch that has left its gateway lives until that gateway's next one, or until its lease expires.
+**Hidden closes.** A model reviewer showed that a gateway can know more when a partition or a proxy hides the close.
 
-**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne` in `test/s3`.
+- The index remembers each retry of an SDK, by `amz-sdk-invocation-id` and `amz-sdk-request`, during about a million later ones. It refuses the earlier attempts of that write.
+- A gateway sends a write only within 0.5 s of evidence that its client waits. Arrived bytes count if the signed date is within 2 s, or the connection was idle for under 0.5 s.
+  Otherwise it sends the next byte of `HTTP/1.1 `, and waits for TCP's acknowledgment, which a closed or unreachable socket never sends. A write that needs a tenth probe gets 503.
+  An interim response would do the same, but HTTP/1.0 has none, and some proxies take an unrequested one for the final response.
 
-**Cost.** One more row and one system call for each write, and a second command for a write whose fence has moved, as with concurrent writers of one key. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
+**What remains.** These pairs of executions give every node the same bytes at the same times. In both, a write B with the signed date 10:00:05 is applied at 10:00:05, and a request A for the same key arrives at 10:00:10 from a proxy, which acknowledges probes.
+
+| A has | Execution that must refuse A | Execution that must apply A |
+|---|---|---|
+| The date 10:00:00, and no retry that has arrived | Its caller gave up and sent B, while the proxy kept A | Another host with the same access key, whose clock is 10 s slow, has just sent A |
+| A presigned URL of 10:00:00 | The same | A browser has just used the URL |
+
+So the date can ask for a probe, but cannot refuse a write: S3 permits 15 minutes of skew. Such a request lives for 15 minutes after its signature, or until its presigned URL expires.
+Behind a partition, a later write can still be replaced if it began within 0.5 s of that evidence, or within 2 s of the signed date of a request that was itself delayed.
+A batch that has left its gateway lives until that gateway's next one, or until its lease expires; its fence protects later writes.
+
+**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry` and `TestOnlyAReachableClientsDelayedWriteTakesEffect` in `test/s3`.
+
+**Cost.** One more row and two system calls for each write, a row read for each write of an SDK, and a second command for a write whose fence has moved, as with concurrent writers of one key.
+A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/api/s3/signature"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -54,7 +55,8 @@ func NewHandler(config Config) *Handler {
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
-	r := &request{Request: httpRequest, response: newResponse(w), handler: h, ctx: httpRequest.Context(), startTime: time.Now()}
+	r := &request{Request: httpRequest, handler: h, ctx: httpRequest.Context(), startTime: time.Now()}
+	r.initialize(w)
 	err := r.serveOperation()
 	if err != nil {
 		err = rpc.Errorf(rpc.Code(r.reportError(err)), "%w", err)
@@ -68,7 +70,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 // WriteRefusal implements node.SecondaryAPI.
 func (h *Handler) WriteRefusal(w http.ResponseWriter, err error) {
 	refusal, _ := convertError(err)
-	new(newResponse(w)).writeError(refusal, "")
+	var r response
+	r.initialize(w)
+	r.writeError(refusal, "")
 }
 
 func (r *request) serveOperation() error {
@@ -104,6 +108,9 @@ func (r *request) serveOperation() error {
 	r.session.RemoteAddress = r.RemoteAddr
 	if err := r.enforceChecks(route.honored); err != nil {
 		return err
+	}
+	if !r.isRead() {
+		r.ctx = indexclient.WithOrigin(r.ctx, r.newOrigin())
 	}
 	return route.serve(r)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3xml"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
+	"github.com/mosaic-lens/smalti/internal/net/httpserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -44,14 +45,15 @@ type response struct {
 	writer    http.ResponseWriter
 	requestID string
 	phase     responsePhase
+	// earlyWriteMutex orders the writes of runWithKeepAlive and those of its operation's probes.
+	earlyWriteMutex sync.Mutex
 	// headerValues backs the values of several headers with one allocation.
 	headerValues []string
 }
 
-func newResponse(w http.ResponseWriter) response {
-	r := response{writer: w, requestID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64())), headerValues: make([]string, 0, 8)}
+func (r *response) initialize(w http.ResponseWriter) {
+	r.writer, r.requestID, r.headerValues = w, hex.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64())), make([]string, 0, 8)
 	r.setHeader("X-Amz-Request-Id", r.requestID)
-	return r
 }
 
 // setHeader keeps the case of name.
@@ -88,7 +90,7 @@ func (r *response) startDocument(status int) {
 	_, _ = io.WriteString(r.writer, s3xml.Declaration)
 }
 
-// runWithKeepAlive sends white space while operation, which must not use the response, takes long.
+// runWithKeepAlive sends white space while operation, which may use only sendProbe, takes long.
 func (r *response) runWithKeepAlive(operation func()) {
 	var sender sync.WaitGroup
 	defer sender.Wait()
@@ -101,14 +103,31 @@ func (r *response) runWithKeepAlive(operation func()) {
 				return
 			case <-time.After(delay):
 			}
+			r.earlyWriteMutex.Lock()
 			if r.phase == phaseUnstarted {
 				r.startDocument(http.StatusOK)
 			}
-			_, _ = io.WriteString(r.writer, " ")
-			_ = http.NewResponseController(r.writer).Flush()
+			_ = r.sendWhiteSpace()
+			r.earlyWriteMutex.Unlock()
 		}
 	})
 	operation()
+}
+
+// sendWhiteSpace requires phaseAwaitingDocument.
+func (r *response) sendWhiteSpace() error {
+	_, _ = io.WriteString(r.writer, " ") // Flush repeats its error.
+	return http.NewResponseController(r.writer).Flush()
+}
+
+// sendProbe sends one byte that does not change the meaning of the response.
+func (r *response) sendProbe(probe httpserver.Probe) error {
+	r.earlyWriteMutex.Lock()
+	defer r.earlyWriteMutex.Unlock()
+	if r.phase == phaseUnstarted {
+		return probe.SendPrefixByte()
+	}
+	return r.sendWhiteSpace()
 }
 
 func (r *response) writeError(err *s3error.Error, resource string) {

@@ -99,6 +99,8 @@ type request struct {
 	size      int
 	// These are as in schema.WriteGuard. guardID is 0 if the operation has no fence.
 	guardID, firstRefusalSequence uint64
+	// origin is nil without a fence, and for a local caller.
+	origin Origin
 	// done is closed after result or err is set.
 	done   chan struct{}
 	result Result
@@ -175,16 +177,11 @@ func (c *Client) submitOperations(ctx context.Context, operations []*schema.Oper
 	if err := c.enqueueRequests(requests); err != nil {
 		return nil, err
 	}
+	if err := c.waitForResults(ctx, requests); err != nil {
+		return nil, err
+	}
 	results := make([]Result, len(requests))
 	for index, request := range requests {
-		select {
-		case <-request.done:
-		case <-ctx.Done():
-			return nil, c.explainTimeout(ctx.Err())
-		}
-		if request.err != nil {
-			return nil, request.err
-		}
 		results[index] = request.result
 	}
 	return results, nil

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/index/schema"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDeleteAfterALeaseExpirySucceeds(t *testing.T) {
@@ -18,7 +17,6 @@ func TestDeleteAfterALeaseExpirySucceeds(t *testing.T) {
 		x.setFault(fault{})
 		deletion := &schema.Operation_DeleteObject{DeleteObject: &schema.DeleteObject{BucketId: x.bucketID, Name: "a"}}
 		_, err := x.client.ApplyOperation(x.newContext(time.Minute), &schema.Operation{Kind: deletion})
-		const title = "The first S3 write after a long outage of the index can fail at once"
-		knownbug.ExpectFailure(t, title, ErrLeaseExpired.Error(), func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }

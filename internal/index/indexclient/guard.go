@@ -2,8 +2,10 @@ package indexclient
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
@@ -12,10 +14,31 @@ import (
 
 var errClientClosed = rpc.Errorf(rpc.Unavailable, "the write was not applied, because the client has closed its connection and may have sent a later one")
 
+// errProbeRequired returns a request to its caller's goroutine, which probes the client and queues it again.
+var errProbeRequired = errors.New("the client must be probed before its write is sent")
+
+// Origin is the request of a remote client on whose behalf operations are applied.
+type Origin interface {
+	// GetAttempt returns nil unless the client numbers its attempts.
+	GetAttempt() *schema.Attempt
+	// NeedsProbe reports whether the client may have given up, although no close has arrived. Any goroutine may call it.
+	NeedsProbe() bool
+	// ProbeClient returns nil once the client has shown that it still waits.
+	ProbeClient(context.Context) error
+}
+
+type originKey struct{}
+
+// WithOrigin returns the context for the operations of origin.
+func WithOrigin(ctx context.Context, origin Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
 // newRequest gives an operation that has a fence the largest guard, so that its size is an upper bound.
 func newRequest(ctx context.Context, operation *schema.Operation) *request {
 	r := &request{ctx: ctx, operation: operation, done: make(chan struct{})}
 	if operation.HasFence() {
+		r.origin, _ = ctx.Value(originKey{}).(Origin)
 		r.guardID = 1 + rand.Uint64N(math.MaxUint64)
 		r.setGuard(math.MaxUint64, math.MaxUint64)
 	}
@@ -28,6 +51,9 @@ func (r *request) setGuard(baseSequence, firstRefusalSequence uint64) {
 	r.operation = &schema.Operation{
 		Credential: r.operation.Credential, Kind: r.operation.Kind,
 		Guard: &schema.WriteGuard{BaseSequence: baseSequence, FirstRefusalSequence: firstRefusalSequence, Id: r.guardID},
+	}
+	if r.origin != nil {
+		r.operation.Guard.Attempt = r.origin.GetAttempt()
 	}
 }
 
@@ -42,6 +68,10 @@ func (c *Client) prepareRequest(r *request) bool {
 	}
 	if admission.HasClientClosed(r.ctx) {
 		r.setOutcome(Result{}, errClientClosed)
+		return false
+	}
+	if r.origin != nil && r.origin.NeedsProbe() {
+		r.setOutcome(Result{}, errProbeRequired)
 		return false
 	}
 	r.setGuard(c.sequence, r.firstRefusalSequence)
@@ -60,14 +90,50 @@ func (c *Client) completeRequests(requests []*request, result *schema.Result) {
 			r.firstRefusalSequence = result.Sequence
 		}
 	}
-	if len(overtaken) == 0 {
+	c.requeueRequests(overtaken)
+}
+
+// requeueRequests puts requests ahead of all others.
+func (c *Client) requeueRequests(requests []*request) {
+	if len(requests) == 0 {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, r := range overtaken {
+	if c.isStopped {
+		for _, r := range requests {
+			r.setOutcome(Result{}, errStopped)
+		}
+		return
+	}
+	for _, r := range requests {
 		c.queueSize += r.size + requestOverhead
 	}
-	c.queue = append(overtaken, c.queue...)
+	c.queue = slices.Concat(requests, c.queue)
 	c.hasWork.Notify()
+}
+
+// waitForResults returns nil once each of requests, which share ctx, has a result.
+func (c *Client) waitForResults(ctx context.Context, requests []*request) error {
+	var unsent []*request
+	for _, r := range requests {
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return c.explainTimeout(ctx.Err())
+		}
+		if errors.Is(r.err, errProbeRequired) {
+			r.done, unsent = make(chan struct{}), append(unsent, r)
+		} else if r.err != nil {
+			return r.err
+		}
+	}
+	if len(unsent) == 0 {
+		return nil
+	}
+	if err := unsent[0].origin.ProbeClient(ctx); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "the write was not applied, because its client may have given up and sent a later one: %w", err)
+	}
+	c.requeueRequests(unsent)
+	return c.waitForResults(ctx, unsent)
 }

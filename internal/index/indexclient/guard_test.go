@@ -3,6 +3,7 @@ package indexclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -150,4 +151,39 @@ func TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWriterWithoutGuardsSucceedsBesideWritersOfManyNames(t *testing.T) {
+	runWithIndex(t, func(t *testing.T, x *testIndex) {
+		x.raiseVersion()
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		puts := make([]*schema.Operation, 16)
+		for index := range puts {
+			puts[index] = x.newEmptyPut("concurrent")
+			puts[index].GetPutObject().Name = fmt.Sprint("key-", index)
+		}
+		for _, delay := range []time.Duration{2 * time.Millisecond, 2700 * time.Microsecond, 3300 * time.Microsecond, 4100 * time.Microsecond} {
+			client := New(delayedLink{x, delay})
+			running.Go(func() { client.Run(ctx) })
+			for _, put := range slices.Concat(puts, puts) {
+				running.Go(func() {
+					for ctx.Err() == nil {
+						_, err := client.ApplyOperation(ctx, put)
+						assert.True(t, err == nil || ctx.Err() != nil, "error %v", err)
+					}
+				})
+			}
+		}
+		unguarded := New(unguardedLink{delayedLink{x, 3 * time.Millisecond}})
+		running.Go(func() { unguarded.Run(ctx) })
+		for range 10 {
+			_, err := unguarded.ApplyOperations(x.newContext(300*time.Millisecond), puts...)
+			require.NoError(t, err)
+		}
+		_, err := names.Audit(x.takeSnapshot())
+		require.NoError(t, err)
+	})
 }

@@ -25,7 +25,7 @@ const (
 func (c *Client) Run(ctx context.Context) {
 	s := sender{Client: c, finishedBatches: make(chan finishedBatch)}
 	for s.leaseID != 0 && ctx.Err() == nil || c.waitForRequest(ctx) {
-		nonce := rand.Uint64()
+		nonce, startTime := rand.Uint64(), time.Now()
 		result, err := c.submitCommand(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: nonce}}))
 		if err != nil {
 			if !rpc.CodeOf(err).IsNodeSpecific() {
@@ -34,7 +34,7 @@ func (c *Client) Run(ctx context.Context) {
 			async.Sleep(ctx, timeouts.Ping)
 			continue
 		}
-		s.leaseID, s.nonce, s.leaseDurationMs = result.LeaseId, nonce, result.LeaseDurationMs
+		s.leaseID, s.nonce, s.leaseDurationMs, s.renewalTime = result.LeaseId, nonce, result.LeaseDurationMs, startTime
 		s.serveLease(ctx)
 	}
 	c.failQueue(errStopped, true)
@@ -98,6 +98,8 @@ type sender struct {
 	*Client
 	leaseID, nonce  uint64
 	leaseDurationMs int64
+	// renewalTime is the start of the last call that has opened or renewed the lease.
+	renewalTime time.Time
 	// nextNumber continues across leases, so that release.minLowWaterMark stays comparable.
 	nextNumber uint64
 	// inFlightNumbers is ascending.
@@ -106,9 +108,10 @@ type sender struct {
 }
 
 type finishedBatch struct {
-	number uint64
-	result *schema.Result
-	err    error
+	number    uint64
+	startTime time.Time
+	result    *schema.Result
+	err       error
 }
 
 // serveLease returns when the lease must be replaced or ctx has ended, and no batch is in flight.
@@ -127,6 +130,9 @@ func (s *sender) serveLease(ctx context.Context) {
 		case finished := <-s.finishedBatches:
 			s.inFlightNumbers = slices.DeleteFunc(s.inFlightNumbers, func(number uint64) bool { return number == finished.number })
 			isExpired = errors.Is(finished.err, ErrLeaseExpired)
+			if finished.err == nil && finished.startTime.After(s.renewalTime) {
+				s.renewalTime = finished.startTime
+			}
 			if finished.err == nil && finished.result.LeaseDurationMs != s.leaseDurationMs {
 				s.leaseDurationMs, isRenewalDue = finished.result.LeaseDurationMs, true
 			}
@@ -150,6 +156,17 @@ func (s *sender) getRenewalInterval() time.Duration {
 	return min(maxRenewalInterval, time.Duration(s.leaseDurationMs)*time.Millisecond/4)
 }
 
+// isLeaseRecent reports whether the lease lasts for at least half of its duration.
+func (s *sender) isLeaseRecent() bool {
+	return time.Since(s.renewalTime) < time.Duration(s.leaseDurationMs)*time.Millisecond/2
+}
+
+func (c *Client) hasPendingWork() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.releases) > 0 || hasWaitingCaller(c.queue)
+}
+
 // startBatch sends the next batch, if the limits permit one and there is a reason to.
 func (s *sender) startBatch(ctx context.Context, isRenewalDue bool) (isStarted bool) {
 	header := &schema.Batch{LeaseId: s.leaseID, Nonce: s.nonce, Number: s.nextNumber, LowWaterMark: s.nextNumber}
@@ -159,15 +176,21 @@ func (s *sender) startBatch(ctx context.Context, isRenewalDue bool) (isStarted b
 	if len(s.inFlightNumbers) == maxInFlightCount || header.Number-header.LowWaterMark == schema.BatchWindow {
 		return false
 	}
-	b := s.fillBatch(header)
+	b := &batch{message: header}
+	if s.isLeaseRecent() {
+		b = s.fillBatch(header)
+	} else { // A batch that meets an expired lease cannot be repeated, so requests wait for an empty one.
+		isRenewalDue = isRenewalDue || len(s.inFlightNumbers) == 0 && s.hasPendingWork()
+	}
 	if len(b.message.Operations) == 0 && !isRenewalDue {
 		return false
 	}
 	s.inFlightNumbers = append(s.inFlightNumbers, s.nextNumber)
 	s.nextNumber++
 	go func() {
+		startTime := time.Now()
 		result, err := s.sendBatch(ctx, b)
-		s.finishedBatches <- finishedBatch{number: header.Number, result: result, err: err}
+		s.finishedBatches <- finishedBatch{number: header.Number, startTime: startTime, result: result, err: err}
 	}()
 	return true
 }

@@ -63,6 +63,8 @@ type transaction struct {
 	store Store
 	// buckets caches the rows that the command has read, so that a batch writes each once.
 	buckets []*cachedBucket
+	// batchRefusalSequence is that of the first refusal of the command's batch for a reservation, or 0.
+	batchRefusalSequence uint64
 }
 
 func (t *transaction) applyCommand(command *schema.Command) *schema.Result {
@@ -108,6 +110,9 @@ const restoreIDGap = 1 << 40
 func (t *transaction) applyOperation(lease *leaseRow, operation *schema.Operation, result *schema.OperationResult) schema.Status {
 	if !t.isCredentialValid(operation.Credential) {
 		return schema.Status_NO_SUCH_ACCESS_KEY
+	}
+	if !t.recordAttempt(operation) {
+		return schema.Status_SUPERSEDED
 	}
 	if !t.passFence(operation) {
 		return schema.Status_OVERTAKEN

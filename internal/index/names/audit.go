@@ -114,6 +114,8 @@ func (a *auditor) checkNumberedRow(number uint64, suffix []byte) {
 		a.addFile(suffix, a.report.OwnedFiles)
 	case fenceTable:
 		a.decodeValue(&schema.Fence{})
+	case retryTable:
+		a.decodeValue(&schema.RetryList{})
 	case garbageTable:
 		a.report.GarbageFileCount++
 		a.addFile(suffix, a.report.OwnedFiles)

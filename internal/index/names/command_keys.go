@@ -50,6 +50,9 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 	}
 	if operation.HasFence() {
 		s.addKeys(makeFenceKey(operation))
+		if operation.Guard.GetAttempt() != nil {
+			s.addKeys(makeRetryKey(hashInvocation(operation)))
+		}
 	}
 	if bucketID, name := getChangedName(operation); name != "" {
 		s.addBucket(bucketID)

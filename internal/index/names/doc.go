@@ -24,6 +24,7 @@
 //	n  bucket id 8, name, 00 00, upload id 24      empty: an open multipart upload; 00 in the name is 00 ff
 //	o  bucket id 8, name                           Object
 //	p  upload id 24, part number 4                 Part
+//	r  hash of an invocation modulo 65536, 8       RetryList, from cluster version 5 on
 //	t  collect time 8, upload id 24                empty: an upload's timer
 //	u  upload id 24                                Upload
 //

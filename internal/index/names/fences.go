@@ -43,13 +43,20 @@ func (t *transaction) hasReservation(fence *schema.Fence) bool {
 }
 
 // breaksReservation reports whether operation has no guard, and would overtake a reserved write. Its sender is of an
-// earlier release, which does not know OVERTAKEN, but repeats a batch that is refused as a whole.
+// earlier release, which does not know OVERTAKEN, but repeats a batch that is refused as a whole. Like a write with
+// a guard, the batch waits only for the reservations that precede its first refusal.
 func (t *transaction) breaksReservation(operation *schema.Operation) bool {
 	if operation.Guard != nil || t.getGuardSequence() == 0 || !operation.HasFence() {
 		return false
 	}
 	fence := new(schema.Fence)
-	return t.readRow(makeFenceKey(operation), fence) && t.hasReservation(fence)
+	return t.readRow(makeFenceKey(operation), fence) && t.hasReservation(fence) && t.getStartBound(operation) > fence.ReservedSequence
+}
+
+// getStartBound returns the sequence of a command before which operation had reached its sender.
+func (t *transaction) getStartBound(operation *schema.Operation) uint64 {
+	sequence := t.getGuardSequence()
+	return min(cmp.Or(operation.Guard.GetFirstRefusalSequence(), t.batchRefusalSequence, sequence), sequence)
 }
 
 // passFence reports whether operation may be applied, and then moves its fence.
@@ -63,7 +70,7 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 	}
 	key, fence, guard := makeFenceKey(operation), new(schema.Fence), operation.Guard
 	t.readRow(key, fence)
-	startedBefore := min(cmp.Or(guard.GetFirstRefusalSequence(), sequence), sequence)
+	startedBefore := t.getStartBound(operation)
 	isReserved := t.hasReservation(fence)
 	if guard != nil {
 		isBlocked := isReserved && startedBefore > fence.ReservedSequence

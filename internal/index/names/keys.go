@@ -22,6 +22,7 @@ const (
 	uploadNameTable   = 'n'
 	objectTable       = 'o'
 	partTable         = 'p'
+	retryTable        = 'r'
 	timerTable        = 't'
 	uploadTable       = 'u'
 )
@@ -103,7 +104,7 @@ func isValidKey(key []byte) bool {
 		return size == 1
 	case bucketNameTable, accessKeyTable:
 		return size > 1
-	case bucketTable, bucketConfigTable, fenceTable, leaseTable:
+	case bucketTable, bucketConfigTable, fenceTable, leaseTable, retryTable:
 		return size == numberedKeySize
 	case claimTable, garbageTable:
 		return size == numberedKeySize+schema.FileIDSize

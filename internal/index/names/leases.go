@@ -71,25 +71,32 @@ func (t *transaction) applyBatch(batch *schema.Batch) *schema.Result {
 		return &schema.Result{Status: schema.Status_STALE_BATCH}
 	}
 	result, resultKey := &schema.Result{}, makeResultKey(lease.id, batch.Number)
-	if t.readRow(resultKey, result) {
+	if t.readRow(resultKey, result) && result.Status == schema.Status_OK {
 		return result
 	}
-	if slices.ContainsFunc(batch.Operations, t.breaksReservation) {
-		return &schema.Result{Status: schema.Status_NOT_READY}
-	}
-	result.TimeMs = t.state.TimeMs
-	operationResults := make([]schema.OperationResult, len(batch.Operations))
-	result.Operations = make([]*schema.OperationResult, len(batch.Operations))
-	for index, operation := range batch.Operations {
-		operationResult := &operationResults[index]
-		operationResult.Status = t.applyOperation(lease, operation, operationResult)
-		result.Operations[index] = operationResult
+	t.batchRefusalSequence = result.Sequence
+	switch {
+	case !slices.ContainsFunc(batch.Operations, t.breaksReservation):
+		result = &schema.Result{TimeMs: t.state.TimeMs, Operations: t.applyOperations(lease, batch.Operations)}
+	case t.batchRefusalSequence != 0:
+		return result
+	default:
+		result.Status = schema.Status_NOT_READY
 	}
 	t.raiseLowWaterMark(lease, batch.LowWaterMark)
 	lease.LastBatchNumber = max(lease.LastBatchNumber, batch.Number)
 	t.renewLease(lease, result)
 	t.writeRow(resultKey, result)
 	return result
+}
+
+func (t *transaction) applyOperations(lease *leaseRow, operations []*schema.Operation) []*schema.OperationResult {
+	values, results := make([]schema.OperationResult, len(operations)), make([]*schema.OperationResult, len(operations))
+	for index, operation := range operations {
+		results[index] = &values[index]
+		results[index].Status = t.applyOperation(lease, operation, results[index])
+	}
+	return results
 }
 
 // raiseLowWaterMark deletes the results below lowWaterMark, of which there are at most schema.BatchWindow.

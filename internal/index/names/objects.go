@@ -1,6 +1,9 @@
 package names
 
-import "github.com/mosaic-lens/smalti/internal/index/schema"
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
 
 // objectRow is a name in an existing bucket.
 type objectRow struct {
@@ -116,6 +119,9 @@ func (t *transaction) updateObject(operation *schema.UpdateObject, result *schem
 	}
 	if operation.Checksum != nil {
 		object.Checksum = operation.Checksum
+	}
+	if len(operation.ContentMd5) > 0 && t.state.ClusterVersion >= uint32(version.Cluster5) {
+		object.ContentMd5 = operation.ContentMd5
 	}
 	object.Version = t.issueID()
 	t.writeRow(row.key, object)

@@ -1291,7 +1291,9 @@ type WriteGuard struct {
 	// The Result.sequence of the operation's first OVERTAKEN, or 0.
 	FirstRefusalSequence uint64 `protobuf:"varint,2,opt,name=first_refusal_sequence,json=firstRefusalSequence,proto3" json:"first_refusal_sequence,omitempty"`
 	// Random, and the same in each repetition.
-	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Set if the caller numbers its attempts. The operation gets SUPERSEDED if a higher one for the same Fence came first.
+	Attempt       *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1347,13 @@ func (x *WriteGuard) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *WriteGuard) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 // ClaimFiles makes the lease the owner of newly assigned ids. The sender claims an id only once,
@@ -1611,7 +1620,9 @@ type UpdateObject struct {
 	ReplacesTags bool      `protobuf:"varint,5,opt,name=replaces_tags,json=replacesTags,proto3" json:"replaces_tags,omitempty"`
 	Tags         []*Pair   `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	// If set, it replaces the checksum. It requires condition.version.
-	Checksum      *Checksum `protobuf:"bytes,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum *Checksum `protobuf:"bytes,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// If set, it becomes Object.content_md5, from cluster version 5 on. The sender also sets condition.version.
+	ContentMd5    []byte `protobuf:"bytes,8,opt,name=content_md5,json=contentMd5,proto3" json:"content_md5,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1702,13 @@ func (x *UpdateObject) GetTags() []*Pair {
 func (x *UpdateObject) GetChecksum() *Checksum {
 	if x != nil {
 		return x.Checksum
+	}
+	return nil
+}
+
+func (x *UpdateObject) GetContentMd5() []byte {
+	if x != nil {
+		return x.ContentMd5
 	}
 	return nil
 }
@@ -2884,12 +2902,13 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\frelease_hold\x18\x17 \x01(\v2\x19.smalti.index.ReleaseHoldH\x00R\vreleaseHold\x12A\n" +
 	"\x0fchange_settings\x18\x18 \x01(\v2\x16.smalti.index.SettingsH\x00R\x0echangeSettings\x125\n" +
 	"\tload_rows\x18( \x01(\v2\x16.smalti.index.LoadRowsH\x00R\bloadRowsB\x06\n" +
-	"\x04kind\"w\n" +
+	"\x04kind\"\xa8\x01\n" +
 	"\n" +
 	"WriteGuard\x12#\n" +
 	"\rbase_sequence\x18\x01 \x01(\x04R\fbaseSequence\x124\n" +
 	"\x16first_refusal_sequence\x18\x02 \x01(\x04R\x14firstRefusalSequence\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"'\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12/\n" +
+	"\aattempt\x18\x04 \x01(\v2\x15.smalti.index.AttemptR\aattempt\"'\n" +
 	"\n" +
 	"ClaimFiles\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\fR\afileIds\")\n" +
@@ -2909,7 +2928,7 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\tcondition\x18\x03 \x01(\v2\x17.smalti.index.ConditionR\tcondition\x12/\n" +
 	"\acontent\x18\x04 \x01(\v2\x15.smalti.index.ContentR\acontent\x122\n" +
 	"\bmetadata\x18\x05 \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12&\n" +
-	"\x04tags\x18\x06 \x03(\v2\x12.smalti.index.PairR\x04tags\"\xab\x02\n" +
+	"\x04tags\x18\x06 \x03(\v2\x12.smalti.index.PairR\x04tags\"\xcc\x02\n" +
 	"\fUpdateObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -2917,7 +2936,9 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12#\n" +
 	"\rreplaces_tags\x18\x05 \x01(\bR\freplacesTags\x12&\n" +
 	"\x04tags\x18\x06 \x03(\v2\x12.smalti.index.PairR\x04tags\x122\n" +
-	"\bchecksum\x18\a \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\"v\n" +
+	"\bchecksum\x18\a \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x12\x1f\n" +
+	"\vcontent_md5\x18\b \x01(\fR\n" +
+	"contentMd5\"v\n" +
 	"\fDeleteObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -3049,13 +3070,14 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Credential)(nil),      // 40: smalti.index.Credential
 	(*AccessKey)(nil),       // 41: smalti.index.AccessKey
 	(*Settings)(nil),        // 42: smalti.index.Settings
-	(*Content)(nil),         // 43: smalti.index.Content
-	(*Metadata)(nil),        // 44: smalti.index.Metadata
-	(*Pair)(nil),            // 45: smalti.index.Pair
-	(*Checksum)(nil),        // 46: smalti.index.Checksum
-	(*MultipartTarget)(nil), // 47: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 48: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),    // 49: smalti.index.BucketConfig
+	(*Attempt)(nil),         // 43: smalti.index.Attempt
+	(*Content)(nil),         // 44: smalti.index.Content
+	(*Metadata)(nil),        // 45: smalti.index.Metadata
+	(*Pair)(nil),            // 46: smalti.index.Pair
+	(*Checksum)(nil),        // 47: smalti.index.Checksum
+	(*MultipartTarget)(nil), // 48: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil), // 49: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),    // 50: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	3,  // 0: smalti.index.Command.batch:type_name -> smalti.index.Batch
@@ -3095,33 +3117,34 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	36, // 34: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
 	42, // 35: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
 	37, // 36: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
-	17, // 37: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	43, // 38: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	44, // 39: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	45, // 40: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	17, // 41: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	44, // 42: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	45, // 43: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	46, // 44: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	17, // 45: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	47, // 46: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	48, // 47: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	22, // 48: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	23, // 49: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	43, // 50: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	23, // 51: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	17, // 52: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	26, // 53: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	46, // 54: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	23, // 55: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	43, // 56: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	49, // 57: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	38, // 58: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	43, // 37: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
+	17, // 38: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	44, // 39: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	45, // 40: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	46, // 41: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	17, // 42: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	45, // 43: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	46, // 44: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	47, // 45: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	17, // 46: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	48, // 47: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	49, // 48: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	22, // 49: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	23, // 50: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	44, // 51: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	23, // 52: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	17, // 53: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	26, // 54: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	47, // 55: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	23, // 56: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	44, // 57: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	50, // 58: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	38, // 59: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }

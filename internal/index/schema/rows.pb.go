@@ -55,7 +55,8 @@ const (
 	Status_LIMIT_EXCEEDED      Status = 20
 	Status_NODE_COUNT_MISMATCH Status = 21
 	// See WriteGuard.
-	Status_OVERTAKEN Status = 40
+	Status_OVERTAKEN  Status = 40
+	Status_SUPERSEDED Status = 41
 )
 
 // Enum value maps for Status.
@@ -84,6 +85,7 @@ var (
 		20: "LIMIT_EXCEEDED",
 		21: "NODE_COUNT_MISMATCH",
 		40: "OVERTAKEN",
+		41: "SUPERSEDED",
 	}
 	Status_value = map[string]int32{
 		"OK":                  0,
@@ -109,6 +111,7 @@ var (
 		"LIMIT_EXCEEDED":      20,
 		"NODE_COUNT_MISMATCH": 21,
 		"OVERTAKEN":           40,
+		"SUPERSEDED":          41,
 	}
 )
 
@@ -1419,13 +1422,15 @@ type Object struct {
 	ModifyTimeMs int64  `protobuf:"varint,2,opt,name=modify_time_ms,json=modifyTimeMs,proto3" json:"modify_time_ms,omitempty"`
 	Size         uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	// The MD5 of the content or, with an upload_id, of the parts' MD5s.
-	Md5           []byte    `protobuf:"bytes,4,opt,name=md5,proto3" json:"md5,omitempty"`
-	FileId        []byte    `protobuf:"bytes,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	UploadId      []byte    `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartCount     uint32    `protobuf:"varint,7,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	Checksum      *Checksum `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Metadata      *Metadata `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Tags          []*Pair   `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
+	Md5       []byte    `protobuf:"bytes,4,opt,name=md5,proto3" json:"md5,omitempty"`
+	FileId    []byte    `protobuf:"bytes,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	UploadId  []byte    `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartCount uint32    `protobuf:"varint,7,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Checksum  *Checksum `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Metadata  *Metadata `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Tags      []*Pair   `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The MD5 of the content of a multipart object that was copied onto itself. It is then the ETag.
+	ContentMd5    []byte `protobuf:"bytes,11,opt,name=content_md5,json=contentMd5,proto3" json:"content_md5,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1531,13 @@ func (x *Object) GetMetadata() *Metadata {
 func (x *Object) GetTags() []*Pair {
 	if x != nil {
 		return x.Tags
+	}
+	return nil
+}
+
+func (x *Object) GetContentMd5() []byte {
+	if x != nil {
+		return x.ContentMd5
 	}
 	return nil
 }
@@ -2154,7 +2166,108 @@ func (x *Fence) GetReservationEndTimeMs() int64 {
 	return 0
 }
 
-// Result is the outcome of a command. That of a batch is also a row.
+// Attempt is one of the requests that a caller sends for one write.
+type Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in all of them, and different for each write.
+	InvocationId uint64 `protobuf:"fixed64,1,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	// Counts from 1.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Attempt) GetInvocationId() uint64 {
+	if x != nil {
+		return x.InvocationId
+	}
+	return 0
+}
+
+func (x *Attempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// RetryList has the most recent attempts with a number above 1 that hash to it, oldest first, from cluster version 5 on.
+type RetryList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each invocation_id is hashed with the key of the write's Fence.
+	Attempts      []*Attempt `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryList) Reset() {
+	*x = RetryList{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryList) ProtoMessage() {}
+
+func (x *RetryList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryList.ProtoReflect.Descriptor instead.
+func (*RetryList) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RetryList) GetAttempts() []*Attempt {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+// Result is the outcome of a command. That of a batch is also a row; with NOT_READY, it records the first refusal.
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=smalti.index.Status" json:"status,omitempty"`
@@ -2174,7 +2287,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2299,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2312,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetStatus() Status {
@@ -2269,7 +2382,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2394,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2407,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OperationResult) GetStatus() Status {
@@ -2485,7 +2598,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\"[\n" +
 	"\bMetadata\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\fR\vcontentType\x12,\n" +
-	"\aheaders\x18\x02 \x03(\v2\x12.smalti.index.PairR\aheaders\"\xd3\x02\n" +
+	"\aheaders\x18\x02 \x03(\v2\x12.smalti.index.PairR\aheaders\"\xf4\x02\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0emodify_time_ms\x18\x02 \x01(\x03R\fmodifyTimeMs\x12\x12\n" +
@@ -2498,7 +2611,9 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\bchecksum\x18\b \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x122\n" +
 	"\bmetadata\x18\t \x01(\v2\x16.smalti.index.MetadataR\bmetadata\x12&\n" +
 	"\x04tags\x18\n" +
-	" \x03(\v2\x12.smalti.index.PairR\x04tags\"\x94\x05\n" +
+	" \x03(\v2\x12.smalti.index.PairR\x04tags\x12\x1f\n" +
+	"\vcontent_md5\x18\v \x01(\fR\n" +
+	"contentMd5\"\x94\x05\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1a.smalti.index.Upload.PhaseR\x05phase\x12$\n" +
@@ -2565,7 +2680,12 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\vreserved_id\x18\x03 \x01(\x06R\n" +
 	"reservedId\x124\n" +
 	"\x16first_refusal_sequence\x18\x04 \x01(\x04R\x14firstRefusalSequence\x125\n" +
-	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\"\xf1\x01\n" +
+	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\"F\n" +
+	"\aAttempt\x12#\n" +
+	"\rinvocation_id\x18\x01 \x01(\x06R\finvocationId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\">\n" +
+	"\tRetryList\x121\n" +
+	"\battempts\x18\x01 \x03(\v2\x15.smalti.index.AttemptR\battempts\"\xf1\x01\n" +
 	"\x06Result\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12=\n" +
@@ -2585,7 +2705,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"partNumber\x12\x16\n" +
 	"\x06offset\x18\a \x01(\x04R\x06offset\x12$\n" +
 	"\x0eexpire_time_ms\x18\b \x01(\x03R\fexpireTimeMs\x12(\n" +
-	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xcc\x03\n" +
+	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xdc\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x16\n" +
 	"\x12VERSION_NOT_ACTIVE\x10\x01\x12\r\n" +
@@ -2610,7 +2730,9 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x10ALREADY_FINISHED\x10\x13\x12\x12\n" +
 	"\x0eLIMIT_EXCEEDED\x10\x14\x12\x17\n" +
 	"\x13NODE_COUNT_MISMATCH\x10\x15\x12\r\n" +
-	"\tOVERTAKEN\x10(B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"\tOVERTAKEN\x10(\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10)B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_rows_proto_rawDescOnce sync.Once
@@ -2625,7 +2747,7 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_index_schema_rows_proto_goTypes = []any{
 	(Status)(0),             // 0: smalti.index.Status
 	(Checksum_Algorithm)(0), // 1: smalti.index.Checksum.Algorithm
@@ -2652,8 +2774,10 @@ var file_internal_index_schema_rows_proto_goTypes = []any{
 	(*Part)(nil),            // 22: smalti.index.Part
 	(*Lease)(nil),           // 23: smalti.index.Lease
 	(*Fence)(nil),           // 24: smalti.index.Fence
-	(*Result)(nil),          // 25: smalti.index.Result
-	(*OperationResult)(nil), // 26: smalti.index.OperationResult
+	(*Attempt)(nil),         // 25: smalti.index.Attempt
+	(*RetryList)(nil),       // 26: smalti.index.RetryList
+	(*Result)(nil),          // 27: smalti.index.Result
+	(*OperationResult)(nil), // 28: smalti.index.OperationResult
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	4,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
@@ -2679,15 +2803,16 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	16, // 20: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
 	15, // 21: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
 	21, // 22: smalti.index.Part.content:type_name -> smalti.index.Content
-	0,  // 23: smalti.index.Result.status:type_name -> smalti.index.Status
-	26, // 24: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 25: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	17, // 26: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 23: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
+	0,  // 24: smalti.index.Result.status:type_name -> smalti.index.Status
+	28, // 25: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 26: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	17, // 27: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }
@@ -2703,7 +2828,7 @@ func file_internal_index_schema_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_rows_proto_rawDesc), len(file_internal_index_schema_rows_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

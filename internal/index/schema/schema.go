@@ -57,7 +57,9 @@ func (t *MultipartTarget) HasCondition() bool {
 
 // FormatETag returns the object's S3 ETag, without quotes.
 func (o *Object) FormatETag() string {
-	if o.PartCount == 0 {
+	if len(o.ContentMd5) > 0 {
+		return hex.EncodeToString(o.ContentMd5)
+	} else if o.PartCount == 0 {
 		return hex.EncodeToString(o.Md5)
 	}
 	return hex.EncodeToString(o.Md5) + "-" + strconv.FormatUint(uint64(o.PartCount), 10)

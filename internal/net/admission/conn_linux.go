@@ -24,6 +24,19 @@ func (c *Conn) GetAcknowledgedBytes() uint64 {
 	return 0
 }
 
+// GetTraffic returns the zero value if the kernel does not report the state of the socket.
+func (c *Conn) GetTraffic() Traffic {
+	info, _ := getTCPInfo(c.Socket)
+	if info == nil {
+		return Traffic{}
+	}
+	return Traffic{
+		DataAge:                time.Duration(info.Last_data_recv) * time.Millisecond,
+		AcknowledgmentAge:      time.Duration(info.Last_ack_recv) * time.Millisecond,
+		HasUnacknowledgedBytes: info.Unacked > 0 || info.Notsent_bytes > 0,
+	}
+}
+
 // getTCPInfo returns a nil info if the kernel does not provide it.
 func getTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, isClosed bool) {
 	socket, err := conn.SyscallConn()

@@ -10,3 +10,6 @@ func inspectSocket(Socket) (isDisconnected bool, dataAge time.Duration) { return
 
 // GetAcknowledgedBytes returns 0, because only Linux reports it.
 func (c *Conn) GetAcknowledgedBytes() uint64 { return 0 }
+
+// GetTraffic returns the zero value, because only Linux reports it.
+func (c *Conn) GetTraffic() Traffic { return Traffic{} }

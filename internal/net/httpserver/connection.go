@@ -47,8 +47,10 @@ type connection struct {
 	reader       *bufio.Reader
 	readDeadline deadline.Coarse
 	isHijacked   bool
-	date         []byte
-	dateUnix     int64
+	// idleTime is that of the accept, or of the end of the last handler.
+	idleTime time.Time
+	date     []byte
+	dateUnix int64
 
 	// template has the fields that all requests of the connection share. The rest is reused by each request.
 	template     *http.Request
@@ -63,7 +65,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, admitted *admission.Conn) *connection {
-	c := &connection{server: server, admitted: admitted, socket: admitted}
+	c := &connection{server: server, admitted: admitted, socket: admitted, idleTime: time.Now()}
 	c.ctx, c.cancel = context.WithCancel(admitted.NewContext(server.ctx))
 	if server.config.TLS != nil {
 		c.socket = tls.Server(tlsbatch.Wrap(admitted), server.config.TLS)
@@ -151,6 +153,7 @@ func (c *connection) serveRequest() bool {
 	} else {
 		c.server.config.WriteRefusal(&c.response, request, err)
 	}
+	c.idleTime = time.Now()
 	isAnswered := !c.isHijacked && c.response.finish() == nil
 	c.endAccessRecord()
 	if !isAnswered {

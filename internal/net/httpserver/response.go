@@ -43,7 +43,9 @@ type response struct {
 	isFramed, isChunked       bool
 	// isCommitted is set once a byte may have reached the socket.
 	isCommitted bool
-	err         error
+	// sentPrefixSize counts the bytes of statusLinePrefix that probes have sent. They commit to no status.
+	sentPrefixSize int
+	err            error
 }
 
 func (r *response) reset(c *connection, request *http.Request) {
@@ -69,7 +71,7 @@ func (r *response) WriteHeader(status int) {
 		r.connection.server.config.SlowRequests.RecordRequest(r.connection.trace, r.tracedOperation)
 	}
 	r.outputBuffers = buffersPool.Get().(*outputBuffers)
-	output := strconv.AppendInt(append(r.output[:0], "HTTP/1.1 "...), int64(status), 10)
+	output := strconv.AppendInt(append(r.output[:0], statusLinePrefix[r.sentPrefixSize:]...), int64(status), 10)
 	output = append(append(output, ' '), http.StatusText(status)...)
 	output = append(append(output, "\r\nDate: "...), r.connection.getDate()...)
 	for name, values := range r.header {

@@ -3,6 +3,7 @@ package objects
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/s3/checksum"
 	"github.com/mosaic-lens/smalti/internal/api/s3/payload"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -34,17 +36,27 @@ func (c *Copy) keepsContent(source Object) bool {
 	return c.Source == c.Target.Path && (c.Algorithm == schema.Checksum_NONE || hasRequestedChecksum)
 }
 
+// needsContentMD5 reports whether a copy of source onto itself must read it, because the ETag of every copy is an MD5.
+// Amazon S3 refuses to copy a larger object.
+func needsContentMD5(source Object) bool {
+	return source.PartCount > 0 && len(source.ContentMd5) == 0 && source.Size <= payload.MaxSize
+}
+
 // CopyObject copies the bytes, since objects share no file. A copy onto itself never undoes a concurrent write.
 func (s *Session) CopyObject(ctx context.Context, c Copy) (Object, error) {
 	if err := s.CheckWritePermission(ctx, c.Target.Bucket); err != nil {
 		return Object{}, err
 	}
 	return retryWhileChanged(func() (Object, error) {
+		var computesMD5 bool
 		source, body, err := s.OpenObject(ctx, c.Source, func(source Object) (selected Range, err error) {
 			if c.CheckSource != nil {
 				err = c.CheckSource(source)
 			}
-			if !c.keepsContent(source) {
+			if computesMD5 = err == nil && c.keepsContent(source) && needsContentMD5(source); computesMD5 {
+				computesMD5, err = s.hasClusterVersion(ctx, c.Target.Bucket, version.Cluster5)
+			}
+			if computesMD5 || !c.keepsContent(source) {
 				selected.Length = int64(source.Size)
 			}
 			return selected, err
@@ -53,6 +65,13 @@ func (s *Session) CopyObject(ctx context.Context, c Copy) (Object, error) {
 			return Object{}, err
 		}
 		defer body.Close()
+		if computesMD5 {
+			hash := md5.New()
+			if _, err := io.CopyN(hash, body, int64(source.Size)); err != nil {
+				return Object{}, err
+			}
+			source.ContentMd5 = hash.Sum(nil)
+		}
 		if c.keepsContent(source) {
 			return s.replaceMetadata(ctx, source, c.newWrite(source))
 		}
@@ -77,6 +96,7 @@ func (s *Session) replaceMetadata(ctx context.Context, object Object, write Writ
 	result, _, err := s.updateBucket(ctx, write.Bucket, func(bucketID uint64) *schema.Operation {
 		return &schema.Operation{Kind: &schema.Operation_UpdateObject{UpdateObject: &schema.UpdateObject{
 			BucketId: bucketID, Name: write.Key, Condition: write.Condition, Metadata: write.Metadata, ReplacesTags: true, Tags: write.Tags,
+			ContentMd5: object.ContentMd5,
 		}}}
 	})
 	object.Version, object.ModifyTimeMs, object.Metadata, object.Tags = result.GetVersion(), result.TimeMs, write.Metadata, write.Tags

@@ -42,6 +42,8 @@ func convertStatus(status schema.Status, partNumber uint32) error {
 		return ErrPreconditionFailed
 	case schema.Status_VERSION_CHANGED:
 		return errVersionChanged
+	case schema.Status_SUPERSEDED:
+		return s3error.ServiceUnavailable.Errorf("the write was not applied, because its amz-sdk-invocation-id has had a later attempt")
 	case schema.Status_INVALID_PART:
 		return s3error.InvalidPart.Errorf("part %d was not uploaded, or has another ETag", partNumber)
 	case schema.Status_PART_TOO_SMALL:

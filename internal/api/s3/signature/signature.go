@@ -21,7 +21,9 @@ const (
 
 // Signature is the unverified signature of a request.
 type Signature struct {
-	AccessKeyID  string
+	AccessKeyID string
+	// HeaderTime is the signed date of a request with an Authorization header, and zero otherwise.
+	HeaderTime   time.Time
 	stringToSign []byte
 	// alternativeString is nil, or the other form of stringToSign that clients of version 2 use.
 	alternativeString []byte

@@ -29,14 +29,15 @@ func parseHeaderV2(r *http.Request, query url.Values, virtualBucket, parameters 
 	if accessKeyID == "" || value == "" {
 		return nil, s3error.InvalidArgument.Errorf("the Authorization header is malformed, expected AWS ACCESS_KEY_ID:SIGNATURE")
 	}
-	if _, err := parseRequestDate(r.Header, now); err != nil {
+	headerTime, err := parseRequestDate(r.Header, now)
+	if err != nil {
 		return nil, err
 	}
 	var date string
 	if r.Header["X-Amz-Date"] == nil {
 		date = r.Header.Get("Date")
 	}
-	s := &Signature{AccessKeyID: accessKeyID, value: value}
+	s := &Signature{AccessKeyID: accessKeyID, HeaderTime: headerTime, value: value}
 	s.setStringsV2(r, query, virtualBucket, date)
 	return s, nil
 }

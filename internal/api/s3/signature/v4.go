@@ -31,7 +31,7 @@ func parseHeaderV4(r *http.Request, query url.Values, parameters string, now tim
 	if err != nil {
 		return nil, err
 	}
-	s := &Signature{timestamp: date.UTC().Format(timestampFormat)}
+	s := &Signature{HeaderTime: date, timestamp: date.UTC().Format(timestampFormat)}
 	var credential, signedHeaders string
 	for parameter := range strings.SplitSeq(parameters, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(parameter), "="); name {

@@ -1,0 +1,56 @@
+package s3
+
+import (
+	"bufio"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+// dropIncomingPackets makes the client look as it does behind a partition: it neither closes nor acknowledges.
+func dropIncomingPackets(t *testing.T, connection net.Conn) {
+	socket, err := connection.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	filter := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter)
+	}))
+	require.NoError(t, err)
+}
+
+func TestOnlyAReachableClientsDelayedWriteTakesEffect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	paused, running := newGatewayClient(t, c, 0), newGatewayClient(t, c, 1)
+	paused.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	sendRequest := func(method, target string, body []byte) net.Conn {
+		request, err := paused.NewRequest(t.Context(), method, target, body)
+		require.NoError(t, err)
+		connection, err := net.Dial("tcp", c.Gateways[0].S3Address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		require.NoError(t, request.Write(connection))
+		return connection
+	}
+
+	cluster.Pause(c.Gateways[0])
+	dropIncomingPackets(t, sendRequest("DELETE", "/photos/partitioned", nil))
+	reachable := sendRequest("PUT", "/photos/reachable", []byte("delayed"))
+	time.Sleep(time.Second) // The timeout of the partitioned client.
+	for _, target := range []string{"/photos/partitioned", "/photos/reachable"} {
+		running.expectStatus(http.StatusOK, "PUT", target, []byte("later"))
+	}
+	cluster.Resume(c.Gateways[0])
+	response, err := http.ReadResponse(bufio.NewReader(reachable), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Equal(t, "delayed", string(running.expectStatus(http.StatusOK, "GET", "/photos/reachable", nil)))
+	require.Equal(t, "later", string(running.expectStatus(http.StatusOK, "GET", "/photos/partitioned", nil)))
+}
