@@ -121,18 +121,29 @@ func failFiles(failedOperation vfs.Operation, pattern string, err error) vfs.Hoo
 	}
 }
 
-func TestDiskErrorStopsNode(t *testing.T) {
+func TestNodeStopsAtAFailedSyncAndWaitsForSpace(t *testing.T) {
 	for _, pattern := range []string{".journal", ".sst", "store/MANIFEST"} {
 		for operation, expected := range map[vfs.Operation]error{vfs.OperationWrite: syscall.ENOSPC, vfs.OperationSync: syscall.EIO} {
 			t.Run(fmt.Sprint(filepath.Base(pattern), "_", operation), func(t *testing.T) {
-				runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
+				limits := smallLimits
+				if operation == vfs.OperationWrite {
+					limits.JournalBytes = 1 << 30 // The peers keep the commands while the node waits.
+				}
+				runSimulation(t, 1, 3, limits, func(t *testing.T, s *simulation) {
 					h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
 					h.disk.SetHook(failFiles(operation, pattern, expected))
 					waitUntil(t, "the log stops", func() bool { return !h.node.GetStatus().IsIntact })
 					time.Sleep(100 * time.Millisecond)
-					require.ErrorIs(t, h.stopNode(), expected)
-					h.crashNode(vfs.KeepUnsynced)
-					h.startNode()
+					if operation == vfs.OperationSync {
+						require.ErrorIs(t, h.stopNode(), expected)
+						h.crashNode(vfs.KeepUnsynced)
+						h.startNode()
+					} else {
+						require.ErrorContains(t, h.node.CheckReady(t.Context()), expected.Error())
+						time.Sleep(5 * time.Second)
+						h.disk.SetHook(nil)
+						h.waitForPhase(indexrpc.NodeStatus_SERVING)
+					}
 					w.stopAndVerify()
 					require.Zero(t, h.node.GetStatus().CopiedCheckpointCount)
 				})

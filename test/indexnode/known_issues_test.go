@@ -2,17 +2,11 @@ package indexnode
 
 import (
 	"context"
-	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/index/archive"
-	"github.com/mosaic-lens/smalti/internal/index/indexnode"
-	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -65,80 +59,5 @@ func TestRestartedNodesWithCloseWrongClocksLeaveTheLogTimeRight(t *testing.T) {
 			h.startNode()
 		}
 		s.expectTimeError("The index's time can be off by 5 minutes after a restart")
-	})
-}
-
-func TestNodeWithAnUnreadableJournalRepairsItself(t *testing.T) {
-	runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
-		h := s.hosts[0]
-		s.client.createBucket(t)
-		time.Sleep(time.Second)
-		h.crashNode(vfs.KeepUnsynced)
-		h.disk.SetHook(failFiles(vfs.OperationRead, "/state-1/journal/", syscall.EIO))
-		h.startNode()
-		time.Sleep(30 * time.Second)
-		err := h.stopNode()
-		knownbug.ExpectFailure(t, "An index node does not repair an unreadable sector", syscall.EIO.Error(), func(t require.TestingT) {
-			require.NoError(t, err)
-		})
-	})
-}
-
-// restoreNodes stops all nodes, and starts hosts on new disks from point.
-func (s *archivedSimulation) restoreNodes(point archive.Point, hosts []*host) {
-	for _, h := range s.hosts {
-		h.crashNode(vfs.KeepUnsynced)
-	}
-	for _, h := range hosts {
-		h.disk = vfs.NewMemory(1)
-		h.config.FS, h.config.RestorePoint = h.disk, point
-		require.NoError(s.t, indexnode.Bootstrap(s.t.Context(), h.config))
-	}
-	for _, h := range hosts {
-		h.startNode()
-	}
-}
-
-func TestNodeOfAnEarlierRestoreLeavesTheIndexRunning(t *testing.T) {
-	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
-		bucketID := s.client.createBucket(t)
-		time.Sleep(archiveDelay)
-		point := s.getNewestPoint()
-		s.restoreNodes(point, s.hosts)
-		for number := range 50 {
-			s.putObject(bucketID, fmt.Sprint(number))
-		}
-		s.restoreNodes(point, s.hosts[1:])
-		s.putObject(bucketID, "photo")
-		time.Sleep(archiveDelay)
-		require.NoError(t, s.hosts[1].node.CheckReady(t.Context()))
-		s.hosts[0].startNode()
-		time.Sleep(20 * time.Second)
-		err := s.hosts[1].node.CheckReady(t.Context())
-		knownbug.ExpectFailure(t, "A node of an earlier restore halts the index", "has halted", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
-func TestHoldOfABackupOutlastsAnOutageOfTheIndex(t *testing.T) {
-	const holdDuration = 2 * time.Minute // That of package indexcopy.
-	runSimulation(t, 1, 3, indexnode.Limits{}, func(t *testing.T, s *simulation) {
-		acquisition := &schema.Operation_AcquireHold{AcquireHold: &schema.AcquireHold{DurationMs: holdDuration.Milliseconds()}}
-		results, err := s.client.openSession(t).submitBatch(t.Context(), &schema.Operation{Kind: acquisition})
-		require.NoError(t, err)
-		require.Equal(t, schema.Status_OK, results[0].Status)
-		for _, h := range s.hosts {
-			h.crashNode(vfs.KeepUnsynced)
-		}
-		time.Sleep(holdDuration + time.Minute)
-		for _, h := range s.hosts {
-			h.startNode()
-		}
-		time.Sleep(10 * time.Second) // A backup renews its hold at this interval.
-		renewal := &schema.Operation_RenewHold{RenewHold: &schema.RenewHold{Id: results[0].Id, DurationMs: holdDuration.Milliseconds()}}
-		results, err = s.client.openSession(t).submitBatch(t.Context(), &schema.Operation{Kind: renewal})
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "An outage of the index ends a backup's hold", `actual +: "NO_SUCH_HOLD"`, func(t require.TestingT) {
-			require.Equal(t, "OK", results[0].Status.String())
-		})
 	})
 }

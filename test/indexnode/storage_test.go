@@ -140,7 +140,7 @@ func (f objectFiles) CheckUnused(context.Context) error {
 	return nil
 }
 
-// archivedSimulation has three nodes with an archive.
+// archivedSimulation has nodes with an archive.
 type archivedSimulation struct {
 	*simulation
 	t       *testing.T
@@ -148,7 +148,11 @@ type archivedSimulation struct {
 }
 
 func runArchivedSimulation(t *testing.T, test func(*testing.T, *archivedSimulation)) {
-	runSimulation(t, 1, 3, indexnode.Limits{MemtableBytes: 256 << 10, CacheBytes: 1 << 20}, func(t *testing.T, base *simulation) {
+	runArchivedSimulationWithNodes(t, 3, test)
+}
+
+func runArchivedSimulationWithNodes(t *testing.T, nodeCount int, test func(*testing.T, *archivedSimulation)) {
+	runSimulation(t, 1, nodeCount, indexnode.Limits{MemtableBytes: 256 << 10, CacheBytes: 1 << 20}, func(t *testing.T, base *simulation) {
 		s := &archivedSimulation{base, t, &storage{files: map[uint64]archive.File{}, contents: map[uint64][]byte{}}}
 		for index, h := range s.hosts {
 			h.crashNode(vfs.KeepUnsynced)

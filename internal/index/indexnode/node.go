@@ -8,10 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
+
+// reopenDelay is the time between two attempts to open a state whose disk is full or cannot be read.
+const reopenDelay = 2 * time.Second
 
 // Node is one member of the name index. It runs one replica at a time, and replaces that after it has copied a checkpoint.
 type Node struct {
@@ -22,6 +27,8 @@ type Node struct {
 	// lastLog knows the addresses of replaced peers, also after it has stopped.
 	lastLog   atomic.Pointer[replog.Log]
 	isCopying atomic.Bool
+	// diskProblem is why the node waits to open its state again, or nil.
+	diskProblem atomic.Pointer[error]
 
 	// startTime is the origin of the monotonic clock.
 	startTime     time.Time
@@ -45,7 +52,7 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	n.server.Load().ServeHTTP(writer, request)
 }
 
-// Run serves until ctx ends, when it returns nil. It fails if the disk does, or if a command cannot be applied.
+// Run serves until ctx ends, when it returns nil. It waits while the disk is full, and fails if a write fails otherwise, or if a command cannot be applied.
 func (n *Node) Run(ctx context.Context) error {
 	defer func() { n.server.Load().Close() }()
 	lock, err := n.config.lockDirectory()
@@ -54,11 +61,22 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	for ctx.Err() == nil {
-		if err := n.runGeneration(ctx); err != nil && ctx.Err() == nil {
+		if err := n.runGeneration(ctx); vfs.ClassifyError(err) == vfs.ClassNoSpace {
+			n.waitForDisk(ctx, err)
+		} else if err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitForDisk reports cause until the next replica runs. Opening the state again discards what a failed write has left.
+func (n *Node) waitForDisk(ctx context.Context, cause error) {
+	problem := rpc.Errorf(rpc.Unavailable, "this index node cannot use its disk: %v; it continues by itself once the cause is removed", cause)
+	if n.diskProblem.Swap(&problem) == nil {
+		n.config.Logger.Warn("the index node waits for its disk", "error", cause)
+	}
+	async.Sleep(ctx, reopenDelay)
 }
 
 // runGeneration serves from the newest state for as long as that is usable, and then creates the next.
@@ -78,6 +96,10 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	}
 	if len(n.config.Addresses) == 1 {
 		return fmt.Errorf("%w; the index has no other node to copy it from", err)
+	}
+	if isReadFault(err) && len(n.listPeers(ctx)) == 0 { // If all nodes waited for a checkpoint, none would supply one.
+		n.waitForDisk(ctx, err)
+		return nil
 	}
 	n.config.Logger.Warn("replacing the index state with a peer's checkpoint", "error", err)
 	return n.copyCheckpoint(ctx, generation+1)

@@ -69,6 +69,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		}
 		n.lastLog.Store(r.log)
 		n.replica.Store(r)
+		n.diskProblem.Store(nil)
 		defer n.replica.Store(nil)
 		n.server.Swap(server).Close()
 		group.Go(func() error {

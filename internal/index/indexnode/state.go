@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/journal"
@@ -24,6 +25,12 @@ var errUnusableState = errors.New("index state is unusable")
 func needsCheckpoint(err error) bool {
 	return errors.Is(err, errUnusableState) || errors.Is(err, pebblestore.ErrCorrupt) ||
 		errors.Is(err, journal.ErrCorrupt) || errors.Is(err, journal.ErrTrimmed)
+}
+
+// isReadFault reports whether an error for which needsCheckpoint holds comes from the device, and so may be transient.
+func isReadFault(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && vfs.ClassifyError(errno) == vfs.ClassFault
 }
 
 // state is an open generation.
@@ -64,7 +71,9 @@ func (c Config) createState(generation int, fill func(*pebblestore.Store) error)
 func (c Config) openState(generation int) (opened state, err error) {
 	path := c.formatStatePath(generation)
 	identity, err := vfs.ReadFile(c.FS, filepath.Join(path, "identity"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if isReadFault(err) {
+		return state{}, fmt.Errorf("%w: %w", errUnusableState, err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state{}, err
 	}
 	if err := c.checkIdentity(identity); err != nil {

@@ -31,6 +31,9 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		if n.isCopying.Load() {
 			status.Phase = indexrpc.NodeStatus_COPYING
 		}
+		if err := n.diskProblem.Load(); err != nil {
+			status.Problem = (*err).Error()
+		}
 		return status
 	}
 	logStatus := r.log.Status()
@@ -77,10 +80,10 @@ func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest)
 func (n *Node) CheckReady(ctx context.Context) error {
 	r := n.replica.Load()
 	if r == nil {
-		return errNotRunning
+		return *cmp.Or(n.diskProblem.Load(), &errNotRunning)
 	}
 	if r.log.IsHalted() { // The log's own text describes the recovery of the metadata.
-		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer or the archive has commands that its log lacks; "+
+		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway or the archive has seen commands that its log lacks; "+
 			"start it on an empty directory or, if no majority is ready, restore the index (docs/name-index.md)")
 	}
 	if status := r.log.Status(); status.Problem != "" || !status.Voting {

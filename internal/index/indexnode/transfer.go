@@ -48,7 +48,7 @@ func (r *replica) readJournal(_ context.Context, request *indexrpc.ReadJournalRe
 	}
 	defer t.mutex.Unlock()
 	records, err := r.journal.Read(&t.cursor, request.FirstSequence, int64(r.node.config.Limits.PageBytes))
-	if needsCheckpoint(err) {
+	if needsCheckpoint(err) && !isReadFault(err) {
 		return nil, rpc.Errorf(rpc.Gone, "%w", err)
 	}
 	response := &indexrpc.ReadJournalResponse{}

@@ -72,7 +72,7 @@ func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Journal, er
 	path := formatSegmentPath(directory, newest.firstSequence)
 	content, err := vfs.ReadFile(fileSystem, path)
 	if err != nil {
-		return nil, err
+		return nil, wrapReadError(err)
 	}
 	records, size := DecodeRecords(content, newest.firstSequence)
 	newest.size = int64(size)

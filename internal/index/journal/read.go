@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"sort"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 )
 
 // ErrTrimmed reports a read of a command that precedes the oldest segment.
@@ -39,7 +41,7 @@ func (j *Journal) Read(cursor *Cursor, firstSequence uint64, maxBytes int64) ([]
 		data := make([]byte, min(readBytes, source.size-cursor.offset))
 		count, err := file.ReadAt(data, cursor.offset)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
+			return nil, wrapReadError(err)
 		}
 		records, size := DecodeRecords(data[:count], cursor.sequence)
 		if size == 0 {
@@ -56,6 +58,14 @@ func (j *Journal) Read(cursor *Cursor, firstSequence uint64, maxBytes int64) ([]
 		}
 		readBytes = max(maxBytes, headerSize)
 	}
+}
+
+// wrapReadError reports an unreadable sector as ErrCorrupt.
+func wrapReadError(err error) error {
+	if vfs.ClassifyError(err) == vfs.ClassFault {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func (j *Journal) findSegment(sequence uint64) (_ segment, isWritten bool, _ error) {

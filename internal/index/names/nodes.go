@@ -39,6 +39,7 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 	if AwaitsHistoryID(state) {
 		state.HistoryId = chooseHistoryID(state, timeMs)
 	}
+	t.extendHolds(timeMs - state.TimeMs)
 	state.TimeMs = max(state.TimeMs, timeMs)
 	state.Holds = slices.DeleteFunc(state.Holds, func(hold *schema.Hold) bool { return hold.ExpireTimeMs <= state.TimeMs })
 	if settings := command.Report.Settings; settings != nil && hasMajority(state.Nodes, settings) {
@@ -46,6 +47,19 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 		t.changeSettings(settings)
 	}
 	return schema.Status_OK
+}
+
+// maxHoldStepMs is the most that one step of the log time takes from a hold. Idle nodes report three times as often.
+const maxHoldStepMs = 15_000
+
+// extendHolds excludes from each hold the time of an outage, during which it could not be renewed.
+func (t *transaction) extendHolds(stepMs int64) {
+	if stepMs <= maxHoldStepMs || t.state.ClusterVersion < uint32(version.Cluster5) {
+		return
+	}
+	for _, hold := range t.state.Holds {
+		hold.ExpireTimeMs += stepMs - maxHoldStepMs
+	}
 }
 
 // AwaitsHistoryID reports whether state is restored, and the next reports decide its history id.

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -130,6 +131,16 @@ type file struct {
 	system fileSystem
 	name   string
 	offset int64
+}
+
+// ReadAt fails the store at an unreadable sector, which Pebble would report only to one reader.
+func (f *file) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if vfs.ClassifyError(err) == vfs.ClassFault {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		f.system.store.setFailure(err)
+	}
+	return count, err
 }
 
 func (f *file) Read(data []byte) (int, error) {

@@ -41,6 +41,9 @@ type Config struct {
 	// KeepsHistory, unless nil, reports whether the nodes keep and compare their histories. It may depend
 	// only on ordered state, and must stay true once it is.
 	KeepsHistory func() bool
+	// SeparatesIncarnations drops the messages of nodes from another bootstrap, and halts only those whose
+	// history is not confirmed. Otherwise both sides halt. It requires KeepsHistory.
+	SeparatesIncarnations bool
 
 	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
 	RPC     *rpc.Server
@@ -115,7 +118,7 @@ func Open(config Config, machine StateMachine) (*Log, error) {
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
 		return nil, err
 	}
-	l.transport = newTransport(config, nodeConfig, &l.inbox)
+	l.transport = newTransport(config, nodeConfig, &l.inbox, l.node.History())
 	l.publishStatus()
 	if config.Metrics != nil {
 		l.metrics.register(config.Metrics, l)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/internal/log/consensus"
+	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -54,32 +55,66 @@ type transport struct {
 	inbox      *inbox
 	inboxBytes atomic.Int64
 	members    []member
-	// buffer holds the message that is being sent, after a header that never changes.
+	// buffer holds the message that is being sent, after a header with sender.
 	buffer     rpc.Bytes
 	headerSize int
-	warnings   rate.Sometimes
+	sender     *Sender
+	// chain is nil without Config.SeparatesIncarnations.
+	chain    *history.Chain
+	warnings rate.Sometimes
 }
 
-func newTransport(config Config, nodeConfig NodeConfig, inbox *inbox) *transport {
+var errForeignSender = errors.New("has the log of another bootstrap of the cluster")
+
+func newTransport(config Config, nodeConfig NodeConfig, inbox *inbox, chain *history.Chain) *transport {
 	t := &transport{config: nodeConfig, pool: config.Peers, inbox: inbox, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 	for _, address := range config.Addresses {
 		t.members = append(t.members, member{client: t.pool.Client(address)})
 	}
-	sender := &Sender{Identity: nodeConfig.newIdentity(), Address: config.Addresses[config.NodeIndex]}
-	t.buffer = appendMessage(binary.AppendUvarint(nil, uint64(sender.SizeVT())), sender)
-	t.headerSize = len(t.buffer)
+	if config.SeparatesIncarnations {
+		t.chain = chain
+	}
+	t.sender = &Sender{Identity: nodeConfig.newIdentity(), Address: config.Addresses[config.NodeIndex]}
+	t.encodeHeader()
 	consensusProcedure.HandleInline(config.RPC, func(data *rpc.Bytes, _ rpc.Responder[rpc.Bytes]) { t.receive(*data, false) })
 	transferProcedure.HandleInline(config.RPC, func(data *rpc.Bytes, _ rpc.Responder[rpc.Bytes]) { t.receive(*data, true) })
 	return t
 }
 
+func (t *transport) encodeHeader() {
+	t.buffer = appendMessage(binary.AppendUvarint(nil, uint64(t.sender.SizeVT())), t.sender)
+	t.headerSize = len(t.buffer)
+}
+
+// updateIncarnation adds the incarnation to the header once the history has one. Peers are then identified again.
+func (t *transport) updateIncarnation() {
+	if t.chain == nil || t.sender.Incarnation != 0 {
+		return
+	}
+	if t.sender.Incarnation = t.chain.GetPosition().GetIncarnation(); t.sender.Incarnation != 0 {
+		t.encodeHeader()
+		for index := range t.members {
+			t.members[index].sender = nil
+		}
+	}
+}
+
+// isIncarnationUnknown holds until the node has applied its write-ahead log. Until then, its messages could mislead the
+// nodes of another bootstrap, and theirs this node. The consensus repeats what is dropped.
+func (t *transport) isIncarnationUnknown(node *Node) bool { return t.chain != nil && !node.hasFlushed }
+
 func (d driver) Send(message *consensus.Message) {
+	if d.isIncarnationUnknown(d.node) {
+		return
+	}
+	d.updateIncarnation()
 	d.buffer = message.AppendTo(d.buffer[:d.headerSize])
 	consensusProcedure.Send(d.members[message.To].client, &d.buffer)
 }
 
 // SendTransfer copies the message on another goroutine, since copying chunks would take a tenth of the log's.
 func (d driver) SendTransfer(peer int, message *TransferMessage) {
+	d.updateIncarnation()
 	client, buffer := d.pool.BulkClient(d.members[peer].client.Address()), append(getTransferBuffer(), d.buffer[:d.headerSize]...)
 	d.jobs.Go(func() {
 		buffer = appendMessage(buffer, message)
@@ -122,7 +157,15 @@ func (t *transport) deliverMessage(node *Node, message *receivedMessage, now tim
 }
 
 func (t *transport) dispatchMessage(node *Node, message *receivedMessage, now time.Duration) error {
+	t.updateIncarnation()
+	// An empty node cannot tell yet whether a halted peer is foreign.
+	if t.isIncarnationUnknown(node) || t.chain != nil && t.sender.Incarnation == 0 && message.transfer.GetIsHalted() {
+		return nil
+	}
 	peer, err := t.identifySender(message.sender, now)
+	if errors.Is(err, errForeignSender) && message.transfer.GetIsConfirmed() && !node.comparisons.isConfirmed {
+		node.Halt(err.Error())
+	}
 	switch {
 	case err != nil || message.err != nil:
 		return cmp.Or(err, message.err) // A newer format explains a failure to decode.
@@ -150,6 +193,9 @@ func (t *transport) identifySender(encoded []byte, now time.Duration) (int, erro
 	}
 	if err := t.config.checkCluster(sender.Identity); err != nil {
 		return 0, fmt.Errorf("node at %q does not match this cluster: %w", sender.Address, err)
+	}
+	if own := t.sender.Incarnation; own != 0 && sender.Incarnation != 0 && sender.Incarnation != own {
+		return 0, fmt.Errorf("node at %q %w", sender.Address, errForeignSender)
 	}
 	index := int(sender.Identity.NodeIndex)
 	member := &t.members[index]
