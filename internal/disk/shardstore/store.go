@@ -100,6 +100,16 @@ func (s *Store) ReadBlocks(id shard.ID, firstIndex int64, blocks []byte) error {
 	})
 }
 
+// ReadUncachedBlock is ReadBlocks for one block. It bypasses the page cache, in which a bad sector also fails its neighbors.
+func (s *Store) ReadUncachedBlock(id shard.ID, blockIndex int64, block []byte) error {
+	return s.useFileWithFlags(id, vfs.Direct, func(file vfs.File) error {
+		aligned := vfs.AllocateAligned(shard.BlockSize)
+		_, err := file.ReadAt(aligned, blockIndex*shard.BlockSize)
+		copy(block, aligned)
+		return err
+	})
+}
+
 // PrefetchBlocks starts the device reads of blocks. With evictsCache, as for a verifier or a scrub, it first drops the cached pages.
 func (s *Store) PrefetchBlocks(id shard.ID, firstIndex, blockCount int64, evictsCache bool) error {
 	return s.useFile(id, func(file vfs.File) error {
@@ -176,11 +186,15 @@ func (s *Store) RemoveShard(id shard.ID) error {
 }
 
 func (s *Store) useFile(id shard.ID, use func(vfs.File) error) error {
+	return s.useFileWithFlags(id, vfs.NoReadahead, use)
+}
+
+func (s *Store) useFileWithFlags(id shard.ID, flags int, use func(vfs.File) error) error {
 	path, err := s.findPath(id)
 	if err != nil {
 		return err
 	}
-	file, err := s.system.OpenFile(path, vfs.NoReadahead)
+	file, err := s.system.OpenFile(path, flags)
 	if err != nil {
 		return err
 	}

@@ -141,11 +141,13 @@ func (d *disk) extendLease(id shard.ID) (isFound bool) {
 	return d.updateShard(id, func(stored *storedShard) { stored.leaseEnd = time.Now().Add(stripeclient.LeaseTime) })
 }
 
-var errCorruptBlock = errors.New("a block does not match its checksum")
+var errCorruptBlock = errors.New("a block is unreadable or does not match its checksum")
 
 // readBlocks fills blocks even if it fails with errCorruptBlock.
 func (d *disk) readBlocks(id shard.ID, firstIndex int64, blocks []byte) error {
-	if err := d.store.ReadBlocks(id, firstIndex, blocks); err != nil {
+	if err := d.store.ReadBlocks(id, firstIndex, blocks); isBlockFault(err) {
+		return d.readBlocksSeparately(id, firstIndex, blocks, err)
+	} else if err != nil {
 		return err
 	}
 	for index := range len(blocks) / shard.BlockSize {
@@ -154,6 +156,24 @@ func (d *disk) readBlocks(id shard.ID, firstIndex int64, blocks []byte) error {
 		}
 	}
 	return nil
+}
+
+// isBlockFault reports whether a read has failed for some of its blocks, so that the others may be readable.
+func isBlockFault(err error) bool {
+	return errors.Is(err, diskguard.ErrBadSector) || errors.Is(err, io.EOF)
+}
+
+// readBlocksSeparately is readBlocks after fault. It zeroes the unreadable blocks, which the caller then decodes like corrupt ones.
+func (d *disk) readBlocksSeparately(id shard.ID, firstIndex int64, blocks []byte, fault error) error {
+	for index := range len(blocks) / shard.BlockSize {
+		block := shard.GetBlock(blocks, index)
+		if err := d.store.ReadUncachedBlock(id, firstIndex+int64(index), block); isBlockFault(err) {
+			clear(block)
+		} else if err != nil {
+			return errors.Join(fault, err)
+		}
+	}
+	return fmt.Errorf("%w: %w", errCorruptBlock, fault)
 }
 
 // inspectShard reads the size and the descriptor of a shard.
