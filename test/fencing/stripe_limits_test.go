@@ -17,7 +17,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // wrappingFS passes each file that it opens through wrapFile.
@@ -49,9 +48,7 @@ func TestVolumeIsEncodedWithoutFallocate(t *testing.T) {
 		v.waitForPendingStripe()
 		isEncoded := pollUntil(30*time.Second, func() bool { return v.getState().Stripe != nil })
 		v.requireFiles()
-		knownbug.ExpectFailure(v.t, "A file system without `fallocate` blocks encodings", "no stripe is active", func(t require.TestingT) {
-			require.True(t, isEncoded, "no stripe is active")
-		})
+		require.True(v.t, isEncoded, "no stripe is active")
 	})
 }
 
@@ -85,9 +82,7 @@ func TestStripeIsReadWithBadSectorsInDifferentBlocks(t *testing.T) {
 		badOffsets.Store(filepath.Base(others[0].path), int64(8*shard.BlockSize))
 		badOffsets.Store(filepath.Base(others[1].path), int64(9*shard.BlockSize))
 		status, reply := v.send(http.MethodGet, replicaServer.address, v.getLargestFile(), "")
-		knownbug.ExpectFailure(v.t, "Bad sectors in different blocks of a stripe fail reads", `actual +: (503|0)\n`, func(t require.TestingT) {
-			require.Equal(t, http.StatusOK, status, reply) // The status is 0 if the body ends early.
-		})
+		require.Equal(v.t, http.StatusOK, status, reply) // The status is 0 if the body ends early.
 	})
 }
 
@@ -110,8 +105,6 @@ func TestEncodingOfSmallFilesOutlastsItsTimeout(t *testing.T) {
 		require.True(c.t, pollUntil(10*time.Minute, func() bool { return v.getState().PendingStripe.GetNumber() != number }))
 		require.Greater(c.t, time.Since(startTime), time.Minute)
 		active := v.getState().Stripe
-		knownbug.ExpectFailure(c.t, "The encoding of very small files times out", "the pending stripe was removed", func(t require.TestingT) {
-			require.NotNil(t, active, "the pending stripe was removed")
-		})
+		require.NotNil(c.t, active, "the pending stripe was removed")
 	})
 }

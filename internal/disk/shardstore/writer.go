@@ -37,7 +37,7 @@ func (s *Store) CreateShard(id shard.ID, origin Origin, blockCount int64) (*Writ
 		return nil, err
 	}
 	writer := &Writer{store: s, id: id, origin: origin, path: path, file: file, blockCount: blockCount}
-	if err := file.Allocate(0, blockCount*shard.BlockSize+footerLength); err != nil {
+	if err := file.Allocate(0, blockCount*shard.BlockSize+footerLength); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, errors.Join(err, writer.Close())
 	}
 	return writer, nil

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -46,10 +47,11 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 		}
 		hasDueReplica := response.RemainingCount > previousCount
 		isStripeDue := c.addStripeCompaction(response, status, target, request.MinGarbageRatio)
-		if hasDueReplica || isStripeDue && status.PendingStripe != nil {
+		isRetiring := isStripeDue && status.Stripe.IsRetiring
+		if hasDueReplica || isStripeDue && status.PendingStripe != nil || isRetiring && len(status.Replicas) > replicaset.VoterCount {
 			response.IsIdle = false
 		}
-		if isStripeDue && !request.DryRun && c.state.Settings().EncodingPaused {
+		if isStripeDue && !isRetiring && !request.DryRun && c.state.Settings().EncodingPaused {
 			return nil, rpc.Errorf(rpc.Conflict, "volume %d is encoded, and encoding is paused; resume it first", status.ID)
 		}
 		if response.RemainingCount == previousCount {
@@ -59,7 +61,7 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 		response.Targets = append(response.Targets, target)
 		if !request.DryRun && len(grants) < maxChangesPerCommand {
 			changes := planner.PlanCompaction(status, request.MinGarbageRatio)
-			if isStripeDue && len(changes) == 0 {
+			if isStripeDue && !isRetiring && len(changes) == 0 {
 				changes = appendEncodingRequest(nil, status.Volume)
 			}
 			grants = append(grants, changes...)

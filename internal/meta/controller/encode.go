@@ -68,10 +68,10 @@ func appendEncodingRequest(changes []*metadata.VolumeChange, volume *metadata.Vo
 	return append(changes, &metadata.VolumeChange{Action: metadata.VolumeChange_REQUEST_ENCODING, Volume: volume.ID, Epoch: volume.Epoch})
 }
 
-// addStripeCompaction lists in response an active stripe that is due in the pass of target. Its garbage goes only with another encoding.
+// addStripeCompaction lists in response an active stripe that is due in the pass of target. Its garbage goes only with another encoding, or with its retirement.
 func (c *Controller) addStripeCompaction(response *protocol.CompactResponse, status metadata.VolumeStatus, target *protocol.CompactionTarget, minRatio float64) (isDue bool) {
 	stripe, garbageBytes := status.Stripe, scheduler.GetStripeGarbageBytes(status)
-	if garbageBytes == 0 || stripe.IsRetiring || stripe.Number >= target.NextStripe || float64(garbageBytes) < minRatio*float64(stripe.GetImageBytes()) ||
+	if garbageBytes == 0 || stripe.Number >= target.NextStripe || float64(garbageBytes) < minRatio*float64(stripe.GetImageBytes()) ||
 		scheduler.CheckEncodable(c.state, status) != nil {
 		return false
 	}

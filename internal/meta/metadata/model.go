@@ -129,7 +129,7 @@ func (v *Volume) KeyFloor() (floor uint32) {
 }
 
 func (v *Volume) isBusy() bool {
-	return len(v.Replicas) > replicaset.VoterCount || v.CompactingReplica != 0 || v.PendingStripe != nil
+	return len(v.Replicas) > replicaset.VoterCount || v.CompactingReplica != 0 || v.PendingStripe != nil || v.Stripe != nil && v.Stripe.IsRetiring
 }
 
 // cloneNextEpoch returns a copy that may be modified until it is published.

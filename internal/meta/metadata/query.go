@@ -40,7 +40,7 @@ func (s *State) WritableVolumes() []*Volume {
 	return slices.DeleteFunc(c.resolveVolumes(c.writable), func(volume *Volume) bool { return volume.State != Writable })
 }
 
-// BusyVolumes returns the volumes with a move, a compaction grant or a pending stripe, in id order.
+// BusyVolumes returns the volumes with a move, a compaction grant, or a pending or retiring stripe, in id order.
 func (s *State) BusyVolumes() []*Volume {
 	c := s.current.Load()
 	c.indexMutex.RLock()

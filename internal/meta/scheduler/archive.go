@@ -45,7 +45,7 @@ func (p *Planner) planOvercommittedVolume() *metadata.NewVolume {
 	}
 	volume := &metadata.NewVolume{SizeLimitBytes: min(disks[0].sizeLimitBytes, disks[0].CapacityBytes/classVolumesPerDisk)}
 	for _, d := range disks {
-		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes, d.ReservedBytes+volume.SizeLimitBytes+d.headroomBytes))
+		volume.Replicas = append(volume.Replicas, d.overcommit(volume.SizeLimitBytes))
 	}
 	return volume
 }

@@ -137,4 +137,13 @@ func (d *disk) reserve(sizeBytes, overcommitBytes uint64) *metadata.Placement {
 	return &metadata.Placement{Server: d.server.ID, Disk: d.ID, HeadroomBytes: d.headroomBytes, OvercommitBytes: overcommitBytes}
 }
 
+// overcommit is reserve without a limit on the reservations, for a caller that has checked the free space.
+func (d *disk) overcommit(sizeBytes uint64) *metadata.Placement {
+	return d.reserve(sizeBytes, d.ReservedBytes+sizeBytes+d.headroomBytes)
+}
+
+func (d *disk) staysBelowFallbackUtilization(sizeBytes uint64) bool {
+	return float64(d.getSettledBytes()+sizeBytes) <= maxFallbackUtilization*float64(d.CapacityBytes)
+}
+
 func subtractOrZero(a, b uint64) uint64 { return a - min(a, b) }

@@ -22,9 +22,11 @@ const (
 	// maxRevisitDelay exceeds a pass of the controller's sweep, which finds the volumes that are due later.
 	maxRevisitDelay = 10 * time.Minute
 
-	// A pending stripe is removed after minEncodingTimeout and the time that its image takes at minCopyBytesPerSecond.
-	minEncodingTimeout    = 2 * time.Minute
-	minCopyBytesPerSecond = 256 << 10
+	// A pending stripe is removed after minEncodingTimeout, the time that its image takes at minCopyBytesPerSecond, and encodingTimeoutPerFile
+	// for each file. That covers three seeks, each charged 8 KiB of the repair rate, at a quarter of minCopyBytesPerSecond.
+	minEncodingTimeout     = 2 * time.Minute
+	minCopyBytesPerSecond  = 256 << 10
+	encodingTimeoutPerFile = 375 * time.Millisecond
 	// The delay between the starts of two attempts doubles, from the time that the image takes at typicalEncodingBytesPerSecond.
 	typicalEncodingBytesPerSecond = 100 << 20
 	maxAttemptDelay               = 24 * time.Hour
@@ -51,12 +53,7 @@ func (v *volumePlanner) planEncoding() {
 	case v.Stripe == nil && (!v.stripes.HasCode() || v.config.EncodeAfter == 0 || v.state.CheckFinalized() != nil):
 	case v.stripes.now.IsZero():
 		v.revisitAfter(retryDelay)
-	case v.Stripe != nil && v.needsFullReplicas():
-		coolingStart := v.stripes.now
-		if v.isPopular(2) {
-			coolingStart = coolingStart.Add(max(minPopularReplicaTime-v.config.EncodeAfter, 0))
-		}
-		v.addStripeChange(metadata.VolumeChange_RETIRE_STRIPE, &metadata.StripeChange{TimeUnix: coolingStart.Unix()})
+	case v.Stripe != nil && v.planRetirement():
 	case v.Stripe == nil && (v.CoolingStartUnix == 0 || v.isPopular(1) && v.getAge(v.CoolingStartUnix) > coolingRestartInterval):
 		if v.stripes.coolingCount++; v.stripes.coolingCount <= maxCoolingStartCount { // The sweep finds the others.
 			v.addStripeChange(metadata.VolumeChange_START_COOLING, &metadata.StripeChange{TimeUnix: v.stripes.now.Unix()})
@@ -93,12 +90,15 @@ func getTransferTime(sizeBytes, bytesPerSecond uint64) time.Duration {
 
 func (v *volumePlanner) hasEncodingFailed() bool {
 	pending := v.PendingStripe
-	if v.state.CheckPendingStripe(v.Volume) != nil || v.lacksSpareOutsideMaintenance(pending.Group) {
+	// A stripe in the group of the active one needs no server that the volume does not need already.
+	isInPlace := v.Stripe != nil && v.Stripe.Group.ID == pending.Group.ID
+	if v.state.CheckPendingStripe(v.Volume) != nil || !isInPlace && v.lacksSpareOutsideMaintenance(pending.Group) {
 		return true
 	}
+	timeout := minEncodingTimeout + getTransferTime(pending.GetImageBytes(), minCopyBytesPerSecond) + time.Duration(v.LiveCount)*encodingTimeoutPerFile
 	disks := append(v.listMemberDisks(pending.Group.Members), v.getDisk(*v.FindReplica(pending.EncoderReplica)), v.getDisk(*v.FindReplica(pending.VerifierReplica)))
 	return slices.ContainsFunc(disks, func(d *disk) bool { return !d.isAvailable() && !d.isBrieflySilent() }) ||
-		v.hasElapsed(v.AttemptTimeUnix, minEncodingTimeout+getTransferTime(pending.GetImageBytes(), minCopyBytesPerSecond))
+		v.hasElapsed(v.AttemptTimeUnix, timeout)
 }
 
 func (v *volumePlanner) getAttemptDelay() time.Duration {
@@ -133,18 +133,6 @@ func (v *volumePlanner) isStripeLost() bool {
 	return !replicaset.CanDecode(group.Code.ShardCount()-lostCount, group.Code.DataCount)
 }
 
-// needsFullReplicas reports whether the active stripe cannot serve the volume's reads, or cannot regain all its shards, or has only
-// deleted files in a volume that must not be dropped.
-func (v *volumePlanner) needsFullReplicas() bool {
-	if v.LiveCount == 0 {
-		return v.HasFinalFiles() && !v.settings.CompactionPaused
-	}
-	if v.isStripeLost() {
-		return v.CountIndexReplicas() < len(v.Replicas) // Only a full replica still has the files.
-	}
-	return v.countWorkingHosts() < v.Stripe.Group.Code.ShardCount() || v.isPopular(2) && !v.settings.EncodingPaused
-}
-
 // isEncodable reports whether the files of the volume are final, and belong in a stripe.
 func (v *volumePlanner) isEncodable() bool { return CheckEncodable(v.state, v.VolumeStatus) == nil }
 
@@ -160,11 +148,24 @@ func (v *volumePlanner) isEncodingDue() bool {
 		return true // That succeeds if the lost blocks are in different rows, or only in deleted files or in those that index replicas have copied.
 	case v.stripes.HasCode() && !v.stripes.CanSpread(v.Stripe.Group.Code):
 		return true
-	case v.isStripeReclaimDue():
-		return !v.settings.CompactionPaused
+	}
+	return v.isGarbageDue()
+}
+
+// isGarbageDue reports whether the deleted files of the active stripe call for another encoding.
+func (v *volumePlanner) isGarbageDue() bool {
+	if v.settings.CompactionPaused {
+		return false
 	}
 	garbageBytes := GetStripeGarbageBytes(v.VolumeStatus)
-	return !v.settings.CompactionPaused && garbageBytes > 0 && float64(garbageBytes) >= v.config.GarbageThreshold*float64(v.Stripe.GetImageBytes())
+	if garbageBytes == 0 {
+		return v.isStripeReclaimDue()
+	}
+	threshold := v.config.GarbageThreshold
+	if !allDisks(v.listMemberDisks(v.Stripe.Group.ListVoters()), func(d *disk) bool { return !d.isAvailable() || d.canTakeMove(d.getMinVolumeBytes()) }) {
+		threshold /= fullDiskThresholdDivisor
+	}
+	return v.isStripeReclaimDue() || float64(garbageBytes) >= threshold*float64(v.Stripe.GetImageBytes())
 }
 
 // GetStripeGarbageBytes returns the bytes of deleted files in the image of the active stripe, as far as index replicas have reported them.
@@ -195,9 +196,9 @@ func (v *volumePlanner) getLiveBytes() (sizeBytes uint64) {
 
 // beginStripe adds the change without the stripe's id, which the caller of PlanVolume draws.
 func (v *volumePlanner) beginStripe() (started bool) {
-	if !v.unlimited && v.stripes.pendingCount >= max(minEncodingLimit, v.stripes.serverCount/serversPerEncoding) ||
+	if !v.unlimited && v.stripes.pendingCount >= v.stripes.getJobLimit() ||
 		!v.hasIntactVoters() || v.CompactingReplica != 0 || !v.state.IsVolumeConfirmed(v.VolumeStatus) ||
-		v.CountIndexReplicas() > 0 && v.getStripeState() == replicaset.StripeUnreadable && !v.isStripeLost() {
+		v.CountIndexReplicas() > 0 && v.getStripeStateOn((*disk).isAvailable) == replicaset.StripeUnreadable && !v.isStripeLost() {
 		return false
 	}
 	encoder, verifier := v.chooseEncoders()
@@ -205,13 +206,13 @@ func (v *volumePlanner) beginStripe() (started bool) {
 		return false
 	}
 	change, members := v.placeStripe()
+	if change == nil && v.Stripe != nil && (v.IsEncodingRequested || v.isGarbageDue()) {
+		change, members = v.placeStripeInOwnGroup()
+	}
 	if change == nil {
 		return false
 	}
 	change.EncoderReplica, change.VerifierReplica, change.TimeUnix = encoder, verifier, v.stripes.now.Unix()
-	for _, d := range members {
-		change.Members = append(change.Members, d.reserve(change.ShardBytes, d.pendingUploadBytes))
-	}
 	v.addEncoding(v.Volume, encoder, verifier, members, change.ShardBytes)
 	v.addStripeChange(metadata.VolumeChange_BEGIN_STRIPE, change)
 	return true

@@ -110,6 +110,7 @@ func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool 
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
 	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level) ||
 		!sourceDisk.needsReplacement && v.isConfined(d, peers) && !v.isConfined(sourceDisk, peers)
+	isSourceBetter = isSourceBetter && (target.IsIndex || !v.isReturningToFullReplica(source))
 	return d.needsReplacement || v.isOutOfSpace(target) || v.isConversionObsolete(target) || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
 }
 
@@ -214,6 +215,9 @@ func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, can
 		return false
 	}
 	peers := v.listPeerDisks(source)
+	if v.isReturningToFullReplica(source) && v.lacksSeparateTarget(peers) {
+		peers = nil
+	}
 	// Three copies in one domain are better than two, but no reason to move a working replica.
 	mayConfine := (sourceDisk.needsReplacement || sourceDisk.sharesDomain(peers, v.level)) && !v.mustSpread(peers, v.hasRoomOn) ||
 		v.isConfined(sourceDisk, peers) && !v.isMisplaced(source)
@@ -221,7 +225,7 @@ func (v *volumePlanner) startRequestedMove(source metadata.ReplicaPlacement, can
 	needsRoomForVolume := v.State == metadata.Writable && sourceDisk.needsReplacement && sourceDisk.isInService()
 	isEligible := func(d *disk) bool {
 		return d.canTakeMove(sizeBytes) && (!needsRoomForVolume || d.canTakeMove(d.getMinVolumeBytes())) && (mayConfine || !v.isConfined(d, peers)) &&
-			(float64(d.getSettledBytes()+sizeBytes) <= maxFallbackUtilization*float64(d.CapacityBytes) || !d.sharesDomain(peers, v.fullLevel)) &&
+			(d.staysBelowFallbackUtilization(sizeBytes) || !d.sharesDomain(peers, v.fullLevel)) &&
 			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
 			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
 	}

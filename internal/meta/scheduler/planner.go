@@ -194,6 +194,9 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 	if pending := status.PendingStripe; pending != nil {
 		p.addEncoding(status.Volume, pending.EncoderReplica, pending.VerifierReplica, p.listMemberDisks(pending.Group.Members), pending.ShardBytes)
 	}
+	if status.Stripe != nil && status.Stripe.IsRetiring {
+		p.stripes.retiringCount++
+	}
 	for index, replica := range status.Replicas {
 		d, sizeBytes := p.getDisk(replica), status.Statuses[index].SizeBytes
 		// A finished grant is kept for failedCompactionDelay, during which the disk's other volumes are compacted.

@@ -23,12 +23,11 @@ func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
 	if !v.stripes.HasCode() {
 		code = v.Stripe.Group.Code // The cluster has shrunk, but garbage must still be reclaimed.
 	}
-	liveBytes := v.getLiveBytes()
-	change := &metadata.StripeChange{DataCount: uint32(code.DataCount), ShardBytes: (liveBytes+liveBytes/blockOverheadDivisor)/uint64(code.DataCount) + shardOverheadBytes}
+	change := v.newStripeChange(code)
 	hasRoom := func(d *disk) bool {
 		return d.canTakeMove(change.ShardBytes) && !d.needsReplacement && !d.server.IsInMaintenance() && !v.unidentifiedServers[d.server.ID]
 	}
-	isIdle := func(d *disk) bool { return v.unlimited || d.encodingCount < encodingsPerDisk }
+	isIdle := v.admitsShardWrite
 	groups := v.listOpenGroups()
 	members := v.chooseMembers(code, func(d *disk) bool { return d.groupCount < groupsPerDisk && hasRoom(d) && isIdle(d) })
 	hasBusyGroup := false
@@ -36,7 +35,7 @@ func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
 		if disks := groups[index].disks; groups[index].Code == code && allDisks(disks, hasRoom) {
 			if hasBusyGroup = true; allDisks(disks, isIdle) {
 				change.Group = groups[index].ID
-				return change, disks
+				return reserveShards(change, disks), disks
 			}
 		}
 	}
@@ -50,7 +49,43 @@ func (v *volumePlanner) placeStripe() (*metadata.StripeChange, []*disk) {
 	for _, d := range members {
 		d.groupCount++
 	}
-	return change, members
+	return reserveShards(change, members), members
+}
+
+// placeStripeInOwnGroup is placeStripe on the disks of the active stripe. The new stripe is then exposed to the same failures as
+// that one, whatever the topology and the maintenance, and frees more space on each disk than it takes. So it may use the headroom.
+func (v *volumePlanner) placeStripeInOwnGroup() (*metadata.StripeChange, []*disk) {
+	group := v.Stripe.Group
+	change, disks := v.newStripeChange(group.Code), v.listMemberDisks(group.Members)
+	canTakeShard := func(d *disk) bool {
+		hasRoom := d.canTakeMove(change.ShardBytes) || d.encodingCount == 0 && d.freeBytes > d.pendingCopyBytes+change.ShardBytes
+		return hasRoom && d.isAvailable() && !d.needsReplacement && v.admitsShardWrite(d)
+	}
+	if len(group.ListLearners()) > 0 || !allDisks(disks, canTakeShard) {
+		return nil, nil
+	}
+	change.Group = group.ID
+	for _, d := range disks {
+		change.Members = append(change.Members, d.overcommit(change.ShardBytes))
+	}
+	return change, disks
+}
+
+func (v *volumePlanner) newStripeChange(code codec.Code) *metadata.StripeChange {
+	liveBytes := v.getLiveBytes()
+	return &metadata.StripeChange{DataCount: uint32(code.DataCount), ShardBytes: (liveBytes+liveBytes/blockOverheadDivisor)/uint64(code.DataCount) + shardOverheadBytes}
+}
+
+// reserveShards returns change with its members on disks.
+func reserveShards(change *metadata.StripeChange, disks []*disk) *metadata.StripeChange {
+	for _, d := range disks {
+		change.Members = append(change.Members, d.reserve(change.ShardBytes, d.pendingUploadBytes))
+	}
+	return change
+}
+
+func (p *Planner) admitsShardWrite(d *disk) bool {
+	return p.unlimited || d.encodingCount < encodingsPerDisk
 }
 
 func isMoving(group metadata.GroupStatus) bool { return len(group.ListLearners()) > 0 }

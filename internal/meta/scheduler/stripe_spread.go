@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/erasure/codec"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/stripeplan"
 )
 
 // Spread says how the members of a group lie in the current failure domains.
@@ -26,19 +28,28 @@ func AssessGroups(state *metadata.State, servers []*metadata.Server) map[uint32]
 	}
 	spreads := make(map[uint32]Spread, len(groups))
 	for _, group := range groups {
-		var spread Spread
-		var peers []replicaset.Domains
-		shardCounts := map[int]int{} // By domain.
+		var members []*disk
 		for _, member := range group.ListVoters() {
-			if d := disksByID[member.Disk]; d != nil && !d.Missing {
-				domain := d.domains.Numbers[layout.DomainLevel]
-				shardCounts[domain]++
-				spread.IsMisplaced = spread.IsMisplaced || !layout.Admits(group.Code, d.domains, peers)
-				spread.IsConcentrated = spread.IsConcentrated || shardCounts[domain] > group.Code.ParityCount
-				peers = append(peers, d.domains)
+			if d := disksByID[member.Disk]; d != nil {
+				members = append(members, d)
 			}
 		}
-		spreads[group.ID] = spread
+		spreads[group.ID] = assessSpread(layout, group.Code, members)
 	}
 	return spreads
+}
+
+func assessSpread(layout stripeplan.Layout, code codec.Code, members []*disk) (spread Spread) {
+	var peers []replicaset.Domains
+	shardCounts := map[int]int{} // By domain.
+	for _, d := range members {
+		if !d.Missing {
+			domain := d.domains.Numbers[layout.DomainLevel]
+			shardCounts[domain]++
+			spread.IsMisplaced = spread.IsMisplaced || !layout.Admits(code, d.domains, peers)
+			spread.IsConcentrated = spread.IsConcentrated || shardCounts[domain] > code.ParityCount
+			peers = append(peers, d.domains)
+		}
+	}
+	return spread
 }

@@ -26,8 +26,14 @@ type stripeView struct {
 	pendingCount        int
 	encoders, verifiers map[uint32]bool
 	serverCount         int
+	retiringCount       int
 	// coolingCount counts the volumes of this round that need a START_COOLING.
 	coolingCount int
+}
+
+// getJobLimit returns how many encodings may run at a time, and how many optional retirements.
+func (s *stripeView) getJobLimit() int {
+	return max(minEncodingLimit, s.serverCount/serversPerEncoding)
 }
 
 // SetTime must precede the planning of encodings.
@@ -110,23 +116,31 @@ func listDomains(disks []*disk, isIncluded func(*disk) bool) []replicaset.Domain
 	return domains
 }
 
+// isExpectedToWork reports whether d stays in service, and is reachable or expected to return.
+func (p *Planner) isExpectedToWork(d *disk) bool {
+	return !d.needsReplacement || d.isRepairDeferred() || p.isSilenceTolerated(d)
+}
+
 func (p *Planner) countWorkingHosts() int {
 	if p.stripes.workingHostCount == 0 {
-		p.stripes.workingHostCount = p.stripes.CountHosts(listDomains(p.disks, func(d *disk) bool {
-			return !d.needsReplacement || d.isRepairDeferred() || p.isSilenceTolerated(d)
-		}))
+		p.stripes.workingHostCount = p.stripes.CountHosts(listDomains(p.disks, p.isExpectedToWork))
 	}
 	return p.stripes.workingHostCount
 }
 
 // getStripeState is for the decisions that erase a replica, so it counts only shards that are known to be intact and reachable, outside maintenance.
 func (v *volumePlanner) getStripeState() replicaset.StripeState {
+	return v.getStripeStateOn((*disk).isStaying)
+}
+
+// getStripeStateOn counts the shards that are known to be intact on the included disks.
+func (v *volumePlanner) getStripeStateOn(isIncluded func(*disk) bool) replicaset.StripeState {
 	if v.Stripe == nil {
 		return replicaset.StripeUnreadable
 	}
 	group, intactCount := v.Stripe.Group, 0
 	for _, member := range group.ListVoters() {
-		if d := v.getMemberDisk(member); d.isStaying() && !d.IsHealthEstimated && v.state.GetMemberReport(group.ID, member).HasShard(v.Volume) {
+		if d := v.getMemberDisk(member); isIncluded(d) && !d.IsHealthEstimated && v.state.GetMemberReport(group.ID, member).HasShard(v.Volume) {
 			intactCount++
 		}
 	}
