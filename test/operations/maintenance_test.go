@@ -74,6 +74,9 @@ func TestMaintenanceOfARack(t *testing.T) {
 		status, reply := cluster.SendRequest("POST", metadataNode.URL("/dir/assign"), nil, "")
 		require.Equal(t, 200, status, reply)
 		require.NotContains(t, reply, node.Address)
+		status, reply = cluster.SendRequest("POST", metadataNode.URL("/dir/assign?rack="+getRack(0)), nil, "")
+		require.Equal(t, 200, status, reply)
+		require.NotContains(t, reply, node.Address)
 	}
 	waitForSuccess("admin", "ok-to-stop", "--rack", getRack(0))
 	// Two of any three other racks share a volume with it.

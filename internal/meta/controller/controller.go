@@ -288,7 +288,7 @@ func (c *Controller) assessCapacity(planner *scheduler.Planner) {
 	isOutOfSpace := c.restartDrainRounds.Add(-1) < 0 && planner.IsOutOfSpace()
 	c.outOfSpace.Store(isOutOfSpace)
 	err := planner.CheckCreation()
-	c.collections.lacksVolumeSpace.Store(c.restartDrainRounds.Load() < 0 && errors.Is(err, scheduler.ErrNoVolumeSpace))
+	c.collections.lacksVolumeSpace.Store(c.restartDrainRounds.Load() < 0 && errors.Is(err, scheduler.ErrNoVolumeSpace) && planner.LacksVolumeSpace())
 	// ErrNoVolumeSpace alone is no fault: the reservations of writable volumes may take all the space of a small cluster.
 	if isOutOfSpace || errors.Is(err, scheduler.ErrTooFewDomains) {
 		c.creationError.Store(&err)

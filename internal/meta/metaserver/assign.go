@@ -107,6 +107,9 @@ func (r linearizableRead) takeCurrentKeys(ctx context.Context, runs []keypool.Ru
 }
 
 func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypool.Run, request assignRequest) ([]keypool.Run, error) {
+	if request.rack != "" && s.isRackInMaintenance(request.rack) {
+		request.rack = "" // It gets no new volume, and its servers may stop at any time.
+	}
 	pool, err := s.keys.GetPool(keypool.Selector{Class: request.class, Rack: request.rack})
 	if errors.Is(err, keypool.ErrTooManyPools) {
 		return nil, rpc.Errorf(rpc.Overloaded, "%w", err)
@@ -131,6 +134,20 @@ func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypoo
 		return nil, rpc.Errorf(rpc.Unavailable, "no volume with a replica in rack %q is writable", request.rack)
 	}
 	return nil, rpc.Errorf(rpc.Unavailable, "no volume is writable yet")
+}
+
+// isRackInMaintenance reports whether rack has a server in maintenance, and none that takes uploads.
+func (s *Server) isRackInMaintenance(rack string) (isInMaintenance bool) {
+	for _, server := range s.state.Servers() {
+		if server.Rack != rack {
+			continue
+		}
+		if s.takesUploads(server.ID) {
+			return false
+		}
+		isInMaintenance = isInMaintenance || server.IsInMaintenance()
+	}
+	return isInMaintenance
 }
 
 // checkAssigner enforces the caller's limits, and keeps all but its owners from writing to a reserved collection.

@@ -14,19 +14,20 @@ var (
 
 // CheckCreation returns why no volume could be created even if every server were reachable, or nil.
 func (p *Planner) CheckCreation() error {
-	canPlace := func(isEligible func(*disk) bool) bool {
-		return len(p.extendCopyset(nil, isEligible)) == replicaset.VoterCount
-	}
 	switch {
-	case !canPlace((*disk).isInService):
+	case !p.canPlaceVolume((*disk).isInService):
 		return ErrTooFewDomains
-	case !canPlace((*disk).canTakeVolume):
+	case !p.canPlaceVolume((*disk).canTakeVolume):
 		return ErrNoVolumeSpace
 	}
 	return nil
 }
 
+func (p *Planner) canPlaceVolume(isEligible func(*disk) bool) bool {
+	return len(p.extendCopyset(nil, isEligible)) == replicaset.VoterCount
+}
+
 // IsOutOfSpace reports whether space is the only reason that no volume is writable.
 func (p *Planner) IsOutOfSpace() bool {
-	return len(p.writable) == 0 && errors.Is(p.CheckCreation(), ErrNoVolumeSpace)
+	return len(p.writable) == 0 && p.LacksVolumeSpace()
 }

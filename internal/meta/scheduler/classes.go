@@ -116,12 +116,16 @@ func (p *Planner) planClass(demand ClassDemand, limit int) (volumes []*metadata.
 	targetCount := max(minClassVolumeCount, min(demand.VolumeCount, len(p.disks)/replicaset.VoterCount))
 	targetCount += int(demand.BytesPerSecond * classSpareTime.Seconds() / float64(sizeBytes))
 	for len(volumes) < limit {
+		var volume *metadata.NewVolume
 		disks := p.chooseClassCopyset(&supply, demand.Rack, targetCount)
-		if len(disks) < replicaset.VoterCount {
+		if len(disks) == replicaset.VoterCount {
+			volume = p.reserveVolumeUpTo(disks, max(disks[0].CapacityBytes/classVolumesPerDisk, uint64(demand.BytesPerSecond*classFillTime.Seconds())))
+		} else if disks = p.chooseSharedClassCopyset(&supply, demand.Rack); disks != nil {
+			volume = p.reserveSharedVolume(disks)
+		} else {
 			break
 		}
 		supply.add(disks, demand.Rack)
-		volume := p.reserveVolumeUpTo(disks, max(disks[0].CapacityBytes/classVolumesPerDisk, uint64(demand.BytesPerSecond*classFillTime.Seconds())))
 		volume.Class = demand.Class.Encode()
 		volumes = append(volumes, volume)
 	}
@@ -154,6 +158,20 @@ func (p *Planner) chooseClassCopyset(supply *classSupply, rack string, targetCou
 		return p.completeDegradedCopyset(disks, supply.usableCount)
 	}
 	return disks
+}
+
+// chooseSharedClassCopyset is chooseSharedCopyset for a class that lacks its first volumes, or one in rack.
+func (p *Planner) chooseSharedClassCopyset(supply *classSupply, rack string) []*disk {
+	if !supply.hasRack {
+		first := p.extendCopyset(nil, func(d *disk) bool { return d.server.Rack == rack && d.takesUploads() && d.canTakeSharedVolume() })
+		if len(first) > 0 {
+			return p.chooseSharedCopyset(first[:1], supply.usableCount)
+		}
+	}
+	if supply.usableCount >= minClassVolumeCount {
+		return nil
+	}
+	return p.chooseSharedCopyset(nil, supply.usableCount)
 }
 
 // isIdle reports whether a writable volume of a class other than the zero class should be drained for lack of uploads.

@@ -87,6 +87,13 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 		usableCount++
 		command.Volumes = append(command.Volumes, p.reserveVolume(disks))
 	}
+	for ; usableCount < minClassVolumeCount && p.classes.count > 0 && len(command.Volumes) < p.getCreationLimit(); usableCount++ {
+		disks := p.chooseSharedCopyset(nil, usableCount)
+		if disks == nil {
+			break
+		}
+		command.Volumes = append(command.Volumes, p.reserveSharedVolume(disks))
+	}
 	if len(command.Volumes) == 0 {
 		return nil
 	}
@@ -216,15 +223,20 @@ func (p *Planner) reserveVolume(disks []*disk) *metadata.NewVolume {
 }
 
 func (p *Planner) reserveVolumeUpTo(disks []*disk, maxBytes uint64) *metadata.NewVolume {
-	volume := &metadata.NewVolume{SizeLimitBytes: maxBytes}
 	for _, d := range disks {
-		volume.SizeLimitBytes = min(volume.SizeLimitBytes, d.sizeLimitBytes, d.getAvailableBytes())
+		maxBytes = min(maxBytes, d.sizeLimitBytes, d.getAvailableBytes())
 	}
+	return p.addVolume(disks, maxBytes, func(d *disk) uint64 { return d.blockedUploadBytes })
+}
+
+// addVolume charges a new volume to disks, whose reservations may then exceed their capacities by the result of getOvercommitBytes.
+func (p *Planner) addVolume(disks []*disk, sizeBytes uint64, getOvercommitBytes func(*disk) uint64) *metadata.NewVolume {
+	volume := &metadata.NewVolume{SizeLimitBytes: sizeBytes}
 	for _, d := range disks {
 		d.writableCount++
 		d.writableBytes += volume.SizeLimitBytes
 		d.pendingUploadBytes += volume.SizeLimitBytes
-		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes, d.blockedUploadBytes))
+		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes, getOvercommitBytes(d)))
 	}
 	markIfDisjoint(disks)
 	p.copysets.recordPlacement(disks[0], disks[1:])

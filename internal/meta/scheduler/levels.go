@@ -42,10 +42,27 @@ func (p *Planner) chooseLevels() {
 	if p.level < replicaset.ServerLevel && p.hasBottleneck(isWorking) {
 		p.level = findLevelFrom(p.level+1, p.disks, replicaset.VoterCount, isWorking)
 	}
+	if p.level == replicaset.RackLevel && p.spreadLevel == replicaset.ZoneLevel && p.isOnlySingleRackZoneReachable(isWorking) {
+		p.level = findLevelFrom(p.level+1, p.disks, 2, func(d *disk) bool { return isWorking(d) && d.isAvailable() })
+	}
 	hasSpace := func(d *disk) bool { return isWorking(d) && d.getBytesAvailableForMove() > d.getMinVolumeBytes() }
 	if findLevelFrom(p.level, p.disks, 2, hasSpace) == p.level {
 		p.level = findLevelFrom(p.level, p.disks, replicaset.VoterCount, hasSpace)
 	}
+}
+
+// isOnlySingleRackZoneReachable reports whether the available disks are in one zone, whose working disks are in one rack.
+// Uploads must outlast the loss of the other zone, and need two reachable replicas, which then have to share that rack.
+func (p *Planner) isOnlySingleRackZoneReachable(isWorking func(*disk) bool) bool {
+	first := slices.IndexFunc(p.disks, func(d *disk) bool { return isWorking(d) && d.isAvailable() })
+	if first < 0 {
+		return false
+	}
+	reachable := p.disks[first].domains.Numbers
+	return !slices.ContainsFunc(p.disks, func(d *disk) bool {
+		isInZone := d.domains.Numbers[replicaset.ZoneLevel] == reachable[replicaset.ZoneLevel]
+		return isWorking(d) && (isInZone || d.isAvailable()) && d.domains.Numbers[replicaset.RackLevel] != reachable[replicaset.RackLevel]
+	})
 }
 
 // hasBottleneck reports whether the absence of the other disks leaves a domain of p.level that is far

@@ -9,12 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 // reportStripeGarbage reports that half of the first stripe is deleted.
 func (f *stripeFixture) reportStripeGarbage() {
 	f.reportReplicas(&protocol.ReplicaStatus{SizeBytes: indexSize, StripeNumber: 1, StripeGarbageBytes: volumeSize / 2})
+}
+
+// addCurrentServer registers a server that supports every cluster version.
+func (f *fixture) addCurrentServer(zone, rack, host string) {
+	f.Register(&protocol.RegisterRequest{
+		Location: &protocol.Location{Address: host, Zone: zone}, Rack: rack, Host: host, ProcessId: []byte{1}, ObservedIndex: f.Index(),
+		Disks: []*protocol.DiskStatus{{Disk: uint64(len(f.Servers()) + 1), CapacityBytes: diskSize}}, MaxClusterVersion: uint32(version.MaxCluster),
+	})
 }
 
 func (f *stripeFixture) addRack(rack string, serverCount int) {
