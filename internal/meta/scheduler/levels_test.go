@@ -10,6 +10,7 @@ import (
 func TestVolumesAreCreatedInTheSingleRackOfTheRemainingZone(t *testing.T) {
 	const lostServerCount, remainingServerCount = 4, 3
 	f := newFixture(t, 0)
+	f.RaiseVersion() // An earlier registration has no zone.
 	for index := range lostServerCount + remainingServerCount {
 		zone := "remaining"
 		if index < lostServerCount {
@@ -17,7 +18,6 @@ func TestVolumesAreCreatedInTheSingleRackOfTheRemainingZone(t *testing.T) {
 		}
 		f.addCurrentServer(zone, fmt.Sprint("rack", min(index, lostServerCount)), fmt.Sprint("host", index))
 	}
-	f.RaiseVersion() // Zones need it.
 	require.NotEmpty(t, f.newPlanner().PlanCreations(0).GetVolumes())
 	for _, server := range f.Servers()[:lostServerCount] {
 		f.health[server.ID] = Unreachable // No server becomes dead while over half are unreachable.
@@ -36,10 +36,10 @@ func TestVolumesAreCreatedInTheSingleRackOfTheRemainingZone(t *testing.T) {
 
 func TestNoVolumeIsCreatedInOneOfSeveralRacksOfTheRemainingZone(t *testing.T) {
 	f := newFixture(t, 0)
+	f.RaiseVersion() // An earlier registration has no zone.
 	for index := range 8 {
 		f.addCurrentServer(fmt.Sprint("zone", index/4), fmt.Sprint("rack", index/2), fmt.Sprint("host", index))
 	}
-	f.RaiseVersion()
 	for _, server := range f.Servers()[2:] {
 		f.health[server.ID] = Unreachable
 	}
