@@ -79,6 +79,13 @@ func (c *Client) WithScanReads() *Client {
 	return &view
 }
 
+// WithoutRetryTimeout is for the packages of this module. It returns a view whose reads repeat a failure only once.
+func (c *Client) WithoutRetryTimeout() *Client {
+	view := *c
+	view.config.RetryTimeout = 0
+	return &view
+}
+
 func (c *Client) withClass(class assignClass) *Client {
 	if class == c.class && c.assigner != nil {
 		return c

@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -120,7 +121,7 @@ func checkComplete(manifest *repository.Manifest) error {
 		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, `backup %d may lack saved files, since %s; it has all others, and neither erases nor confirms anything; `+
-		`see "smalti status"; if that is healthy, a rebuild or a restart has skipped volume ids, and "smalti admin recover --declare-loss" gives them up`,
+		`see "smalti status"; if that is healthy and the next backup fails too, a rebuild or a restart has skipped volume ids, and "smalti admin recover --declare-loss" gives them up`,
 		manifest.Generation, manifest.Omission)
 }
 
@@ -206,7 +207,7 @@ func (b *backup) newRun() *repository.Run {
 	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
 	run := &repository.Run{
 		Id: drawRunID(), IsConfirmed: b.confirmed.hasCause(repository.RefusalCause_MISSING_FILES, "") && !hasDiverged,
-		HasUnexplainedDrops: hasDiverged || mayLackWaivers,
+		HasUnexplainedDrops: hasDiverged || mayLackWaivers, AcceptsUnavailableVolumes: true,
 	}
 	if !hasDiverged && describeOmission(b.start) == "" && len(b.listUnconfirmedCauses()) == 0 {
 		run.ErasureTimeMs = b.start.EarliestTimeMs - b.Retention.Milliseconds()
@@ -238,7 +239,11 @@ func (b *backup) fillManifest(ctx context.Context, manifest *repository.Manifest
 	} else if err := cmp.Or(err, indexErr); err != nil {
 		return err
 	}
-	manifest.Volumes, err = b.collectRanges(ctx, run, own)
+	results, err := b.collectRanges(ctx, run, own)
+	for _, result := range results {
+		manifest.Volumes = append(manifest.Volumes, result.Volumes...)
+	}
+	b.addOutages(manifest, results)
 	slices.SortFunc(manifest.Volumes, func(a, b *repository.VolumeSummary) int { return cmp.Compare(a.Volume, b.Volume) })
 	return err
 }
@@ -257,7 +262,8 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 		end.ImportSettings = settings
 	}
 	manifest.Cluster, manifest.VolumeCeiling = end, b.computeCeiling(end)
-	manifest.Omission = cmp.Or(describeOmission(b.start), describeOmission(end))
+	omissions := []string{cmp.Or(describeOmission(b.start), describeOmission(end)), manifest.Omission}
+	manifest.Omission = strings.Join(slices.DeleteFunc(omissions, func(text string) bool { return text == "" }), ", and ")
 	manifest.FullCleanupTimeMs = b.previous.GetFullCleanupTimeMs()
 	if manifest.StartTimeMs-manifest.FullCleanupTimeMs > fullCleanupInterval.Milliseconds() {
 		manifest.FullCleanupTimeMs = manifest.StartTimeMs

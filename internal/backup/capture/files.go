@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
@@ -50,14 +51,12 @@ func (v *volumeCopy) copySegment(ctx context.Context, writer *repository.Segment
 	// The limit leaves room for the error of the mean size, and for a photo in the first chunk.
 	for ; endIndex < len(keys) && writer.Length() < segmentBytes*5/4; endIndex++ {
 		lengthBefore := writer.Length()
-		err := v.copyFile(ctx, writer, signer.Sign(keys[endIndex], 1))
-		if !errors.Is(err, client.ErrNotFound) {
-			if err != nil {
-				return nil, err
-			}
+		isCopied, err := v.copyAvailableFile(ctx, writer, signer.Sign(keys[endIndex], 1))
+		if err != nil {
+			return nil, err
+		} else if isCopied {
 			continue
 		}
-		// The file was deleted after the export.
 		v.mutex.Lock()
 		v.hasSkippedFiles = true
 		v.mutex.Unlock()
@@ -73,6 +72,23 @@ func (v *volumeCopy) copySegment(ctx context.Context, writer *repository.Segment
 		v.record.Segments = append(v.record.Segments, segment)
 	}
 	return keys[endIndex:], err
+}
+
+// copyAvailableFile skips a file that is unavailable, or was deleted after the export.
+func (v *volumeCopy) copyAvailableFile(ctx context.Context, writer *repository.SegmentWriter, id fileid.ID) (isCopied bool, _ error) {
+	if v.readFailures.isTimedOut() {
+		return false, nil
+	}
+	switch err := v.copyFile(ctx, writer, id); {
+	case err == nil || errors.Is(err, client.ErrNotFound):
+		v.readFailures.recordRead(nil)
+		return err == nil, nil
+	case clusterclient.IsUnavailable(err) && ctx.Err() == nil:
+		v.readFailures.recordRead(err)
+		return false, nil
+	default:
+		return false, err
+	}
 }
 
 func (v *volumeCopy) copyFile(ctx context.Context, writer *repository.SegmentWriter, id fileid.ID) error {
@@ -97,20 +113,23 @@ func (v *volumeCopy) copyFile(ctx context.Context, writer *repository.SegmentWri
 }
 
 func (v *volumeCopy) openFile(ctx context.Context, id fileid.ID) (*client.File, error) {
-	class := v.record.Description.Class
+	class, cluster := v.record.Description.Class, v.Cluster
+	if v.readFailures.getFirstError() != nil {
+		cluster = cluster.WithoutRetryTimeout() // The first failure has already lasted for the retry timeout.
+	}
 	if collection.IsReserved(class.GetCollection()) {
-		return v.Cluster.WithCollection(class.Collection).Get(ctx, id.String())
+		return cluster.WithCollection(class.Collection).Get(ctx, id.String())
 	}
 	if class.GetIsPrivate() {
 		if index := slices.IndexFunc(v.start.Collections, func(settings *protocol.Collection) bool { return settings.Name == class.Collection }); index >= 0 {
 			token := collection.SignReadToken(v.start.Collections[index].ReadKey, collection.ReadClaims{ID: id, ExpiresAt: time.Now().Add(readTokenLifetime)})
-			if file, err := v.Cluster.WithReadToken(token).Get(ctx, id.String()); !errors.Is(err, client.ErrUnauthorized) {
+			if file, err := cluster.WithReadToken(token).Get(ctx, id.String()); !errors.Is(err, client.ErrUnauthorized) {
 				return file, err
 			}
 		}
 	}
 	// A collection that was created, or got a new key, during the backup costs a call for each token.
-	return v.Cluster.GetRangeAsOwner(ctx, id.String(), 0, -1)
+	return cluster.GetRangeAsOwner(ctx, id.String(), 0, -1)
 }
 
 // pacedReader charges a pacer for the bytes after the first paidBytes.

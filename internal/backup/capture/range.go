@@ -20,11 +20,14 @@ import (
 const (
 	// volumesPerSegmentWriter keeps the writers busy while volumes read and write their records.
 	volumesPerSegmentWriter = 2
-	// maxFailedVolumeCount ends a backup during an outage.
-	maxFailedVolumeCount = 256
+	// maxFailedVolumeCount ends a backup that cannot complete, and maxUnavailableVolumeCount one during an outage of much of the cluster.
+	maxFailedVolumeCount      = 256
+	maxUnavailableVolumeCount = 4096
 	// maxImportPassCount bounds the passes over the import volumes whose maps change.
 	maxImportPassCount = 5
 )
+
+const incompleteOutcome = "have failed, so the backup is not complete; the next one keeps what this one has copied"
 
 // rangeCopy brings the volumes of one host up to date, for one run.
 type rangeCopy struct {
@@ -33,8 +36,9 @@ type rangeCopy struct {
 	progress *progressLog
 	pacer    pacer
 	// writers has one element for each segment that may be written at once.
-	writers  chan *repository.SegmentWriter
-	failures clusterclient.VolumeFailures
+	writers     chan *repository.SegmentWriter
+	failures    clusterclient.VolumeFailures
+	unavailable unavailableVolumes
 }
 
 // copyRange calls prepare, and then lists and copies the volumes.
@@ -46,6 +50,7 @@ func (b *backup) copyRange(
 		return nil, err
 	}
 	c := &rangeCopy{backup: b, run: run, progress: progress, pacer: newPacer(b.MaxBytesPerSecond), writers: make(chan *repository.SegmentWriter, b.SegmentConcurrency)}
+	c.unavailable.causes = map[uint32]error{}
 	for range b.SegmentConcurrency {
 		c.writers <- b.repository.NewSegmentWriter()
 	}
@@ -60,9 +65,13 @@ func (b *backup) copyRange(
 		if err := c.copyChangedVolumes(ctx); err != nil {
 			return err
 		}
-		return c.settleImports(ctx)
+		if err := c.settleImports(ctx); err != nil {
+			return err
+		}
+		return c.checkUnavailableImports(ctx)
 	})
 	result := &repository.RangeResult{Range: b.Volumes, HasOnlyOwnErasures: true}
+	c.unavailable.addToResult(result)
 	for _, summary := range progress.volumes {
 		if !summary.IsDropped || summary.OldestDeletionMs != 0 {
 			result.Volumes = append(result.Volumes, summary)
@@ -120,7 +129,7 @@ func (c *rangeCopy) copyVolumes(ctx context.Context, ids []uint32) error {
 			return nil
 		})
 	}
-	return cmp.Or(group.Wait(), c.failures.Join("have failed, so the backup is not complete; the next one keeps what this one has copied"))
+	return cmp.Or(group.Wait(), c.failures.Join(incompleteOutcome))
 }
 
 // settleImports copies import volumes again until a listing shows no new map. An importer deletes the files that only the
@@ -136,7 +145,8 @@ func (c *rangeCopy) settleImports(ctx context.Context) error {
 		var changedIDs []uint32
 		isChanged := map[uint32]bool{}
 		err := c.visitVolumes(ctx, func(listed *protocol.VolumeDigest) {
-			if summary := c.progress.volumes[listed.Volume]; isCopied[listed.ImportSource] && (summary == nil || summary.MapVersion != listed.MapVersion) {
+			summary := c.progress.volumes[listed.Volume]
+			if isCopied[listed.ImportSource] && (summary == nil || summary.MapVersion != listed.MapVersion) {
 				changedIDs, isChanged[listed.ImportSource] = append(changedIDs, listed.Volume), true
 			}
 		})

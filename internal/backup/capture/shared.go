@@ -42,10 +42,10 @@ func (b *backup) waitForPeers(ctx context.Context, check func(*repository.RunLis
 	}
 }
 
-// collectRanges returns the volumes of own and of the other hosts, once their ranges cover all ids.
-func (b *backup) collectRanges(ctx context.Context, run *repository.Run, own *repository.RangeResult) (volumes []*repository.VolumeSummary, err error) {
+// collectRanges returns own and the results of the other hosts, once their ranges cover all ids.
+func (b *backup) collectRanges(ctx context.Context, run *repository.Run, own *repository.RangeResult) ([]*repository.RangeResult, error) {
 	results := map[string]*repository.RangeResult{"": own}
-	err = b.waitForPeers(ctx, func(runs *repository.RunListing) (string, error) {
+	err := b.waitForPeers(ctx, func(runs *repository.RunListing) (string, error) {
 		if err := runs.ReadRangeResults(ctx, run.Id, results); err != nil {
 			return "", err
 		}
@@ -66,10 +66,7 @@ func (b *backup) collectRanges(ctx context.Context, run *repository.Run, own *re
 		}
 		return "", nil
 	})
-	for _, result := range results {
-		volumes = append(volumes, result.Volumes...)
-	}
-	return volumes, err
+	return slices.Collect(maps.Values(results)), err
 }
 
 // checkErasures fails if a host of release 0.4.0 has erased the oldest deleted files of a volume, although run keeps them.

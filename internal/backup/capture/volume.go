@@ -38,12 +38,13 @@ type volumeCopy struct {
 	mutex           sync.Mutex
 	record          *repository.Volume
 	hasSkippedFiles bool
+	readFailures    readFailures
 }
 
 func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 	v := &volumeCopy{rangeCopy: c, id: id, previous: c.progress.getVolume(id)}
 	if v.export, err = clusterclient.Call(ctx, c.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: id}); err != nil {
-		return err
+		return c.tolerateOutage(id, err, v.previous != nil)
 	}
 	if err := v.loadRecord(ctx); err != nil || v.record.Description == nil {
 		return err
@@ -86,7 +87,7 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 		summary.Digest = v.export.Digest
 	}
 	c.progress.addVolume(summary)
-	return nil
+	return c.tolerateOutage(id, v.readFailures.getFirstError(), false)
 }
 
 // loadRecord sets record to what the repository has, with the cluster's description if there is one.
@@ -187,7 +188,7 @@ func (v *volumeCopy) countDeletedFiles(ctx context.Context, keys bitmap.Bitmap) 
 	if err == nil && !isFound {
 		entries, err = v.readCurrentMap(ctx)
 	}
-	if errors.Is(err, repository.ErrDamaged) || errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, repository.ErrDamaged) || errors.Is(err, client.ErrNotFound) || clusterclient.IsUnavailable(err) {
 		return uint64(keys.Count()), nil
 	}
 	for _, entry := range entries {

@@ -159,8 +159,10 @@ type Manifest struct {
 	Omission string `protobuf:"bytes,11,opt,name=omission,proto3" json:"omission,omitempty"`
 	// The start_time_ms of the last backup whose cleanup has examined the objects of all generations, or 0.
 	FullCleanupTimeMs int64 `protobuf:"varint,12,opt,name=full_cleanup_time_ms,json=fullCleanupTimeMs,proto3" json:"full_cleanup_time_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless 0, some volumes keep an earlier record, and lack the deletes after this time, which precedes start_time_ms.
+	OutdatedSinceMs int64 `protobuf:"varint,13,opt,name=outdated_since_ms,json=outdatedSinceMs,proto3" json:"outdated_since_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -273,6 +275,13 @@ func (x *Manifest) GetOmission() string {
 func (x *Manifest) GetFullCleanupTimeMs() int64 {
 	if x != nil {
 		return x.FullCleanupTimeMs
+	}
+	return 0
+}
+
+func (x *Manifest) GetOutdatedSinceMs() int64 {
+	if x != nil {
+		return x.OutdatedSinceMs
 	}
 	return 0
 }
@@ -969,8 +978,10 @@ type Run struct {
 	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The cluster cannot tell which drops since the previous manifest were waivers.
 	HasUnexplainedDrops bool `protobuf:"varint,4,opt,name=has_unexplained_drops,json=hasUnexplainedDrops,proto3" json:"has_unexplained_drops,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The coordinator reads RangeResult.unavailable_volumes. Release 0.4.0 does not, so its other hosts must fail instead.
+	AcceptsUnavailableVolumes bool `protobuf:"varint,5,opt,name=accepts_unavailable_volumes,json=acceptsUnavailableVolumes,proto3" json:"accepts_unavailable_volumes,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1027,6 +1038,13 @@ func (x *Run) GetIsConfirmed() bool {
 func (x *Run) GetHasUnexplainedDrops() bool {
 	if x != nil {
 		return x.HasUnexplainedDrops
+	}
+	return false
+}
+
+func (x *Run) GetAcceptsUnavailableVolumes() bool {
+	if x != nil {
+		return x.AcceptsUnavailableVolumes
 	}
 	return false
 }
@@ -1161,6 +1179,10 @@ type RangeResult struct {
 	Volumes []*VolumeSummary        `protobuf:"bytes,2,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The volumes have only the erasures of this run. Release 0.4.0, which does not set it, also keeps those of the generation's earlier runs.
 	HasOnlyOwnErasures bool `protobuf:"varint,3,opt,name=has_only_own_erasures,json=hasOnlyOwnErasures,proto3" json:"has_only_own_erasures,omitempty"`
+	// The volumes of which the cluster has not supplied every live file.
+	UnavailableVolumes []uint32 `protobuf:"varint,4,rep,packed,name=unavailable_volumes,json=unavailableVolumes,proto3" json:"unavailable_volumes,omitempty"`
+	// Some of those keep an earlier record, since the cluster has not supplied their tombstones either.
+	HasOutdatedVolumes bool `protobuf:"varint,5,opt,name=has_outdated_volumes,json=hasOutdatedVolumes,proto3" json:"has_outdated_volumes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1216,6 +1238,20 @@ func (x *RangeResult) GetHasOnlyOwnErasures() bool {
 	return false
 }
 
+func (x *RangeResult) GetUnavailableVolumes() []uint32 {
+	if x != nil {
+		return x.UnavailableVolumes
+	}
+	return nil
+}
+
+func (x *RangeResult) GetHasOutdatedVolumes() bool {
+	if x != nil {
+		return x.HasOutdatedVolumes
+	}
+	return false
+}
+
 var File_internal_backup_repository_format_proto protoreflect.FileDescriptor
 
 const file_internal_backup_repository_format_proto_rawDesc = "" +
@@ -1223,7 +1259,7 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"'internal/backup/repository/format.proto\x12\rsmalti.backup\x1a&internal/cluster/protocol/backup.proto\"7\n" +
 	"\tObjectRef\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\xb2\x04\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\xde\x04\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1239,7 +1275,8 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x0erefusal_causes\x18\n" +
 	" \x03(\v2\x1b.smalti.backup.RefusalCauseR\rrefusalCauses\x12\x1a\n" +
 	"\bomission\x18\v \x01(\tR\bomission\x12/\n" +
-	"\x14full_cleanup_time_ms\x18\f \x01(\x03R\x11fullCleanupTimeMs\"\xf1\x01\n" +
+	"\x14full_cleanup_time_ms\x18\f \x01(\x03R\x11fullCleanupTimeMs\x12*\n" +
+	"\x11outdated_since_ms\x18\r \x01(\x03R\x0foutdatedSinceMs\"\xf1\x01\n" +
 	"\fRefusalCause\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.backup.RefusalCause.KindR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -1316,12 +1353,13 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06object\x12,\n" +
 	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12\"\n" +
 	"\radded_time_ms\x18\x04 \x01(\x03R\vaddedTimeMs\x12\x1b\n" +
-	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\x94\x01\n" +
+	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\xd4\x01\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0ferasure_time_ms\x18\x02 \x01(\x03R\rerasureTimeMs\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x122\n" +
-	"\x15has_unexplained_drops\x18\x04 \x01(\bR\x13hasUnexplainedDrops\"\xbe\x01\n" +
+	"\x15has_unexplained_drops\x18\x04 \x01(\bR\x13hasUnexplainedDrops\x12>\n" +
+	"\x1baccepts_unavailable_volumes\x18\x05 \x01(\bR\x19acceptsUnavailableVolumes\"\xbe\x01\n" +
 	"\bProgress\x126\n" +
 	"\avolumes\x18\x04 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x129\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1d.smalti.backup.PendingSegmentR\bsegments\x129\n" +
@@ -1330,11 +1368,13 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x0ePendingSegment\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x120\n" +
-	"\asegment\x18\x03 \x01(\v2\x16.smalti.backup.SegmentR\asegment\"\xae\x01\n" +
+	"\asegment\x18\x03 \x01(\v2\x16.smalti.backup.SegmentR\asegment\"\x91\x02\n" +
 	"\vRangeResult\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.smalti.protocol.VolumeIDRangeR\x05range\x126\n" +
 	"\avolumes\x18\x02 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x121\n" +
-	"\x15has_only_own_erasures\x18\x03 \x01(\bR\x12hasOnlyOwnErasuresB:Z8github.com/mosaic-lens/smalti/internal/backup/repositoryb\x06proto3"
+	"\x15has_only_own_erasures\x18\x03 \x01(\bR\x12hasOnlyOwnErasures\x12/\n" +
+	"\x13unavailable_volumes\x18\x04 \x03(\rR\x12unavailableVolumes\x120\n" +
+	"\x14has_outdated_volumes\x18\x05 \x01(\bR\x12hasOutdatedVolumesB:Z8github.com/mosaic-lens/smalti/internal/backup/repositoryb\x06proto3"
 
 var (
 	file_internal_backup_repository_format_proto_rawDescOnce sync.Once

@@ -104,6 +104,11 @@ func (m *Manifest) FindVolume(id uint32) *VolumeSummary {
 // GetStartTime returns StartTimeMs.
 func (m *Manifest) GetStartTime() time.Time { return time.UnixMilli(m.GetStartTimeMs()).UTC() }
 
+// GetDeletesTime returns a time before which the backup has every delete.
+func (m *Manifest) GetDeletesTime() time.Time {
+	return time.UnixMilli(cmp.Or(m.GetOutdatedSinceMs(), m.GetStartTimeMs())).UTC()
+}
+
 // GetRangeID returns the id that decides which host of a shared backup or restore has the volume. The parts of an import share one.
 func (s *VolumeSummary) GetRangeID() uint32 { return cmp.Or(s.ImportSource, s.Volume) }
 

@@ -108,6 +108,9 @@ func readIDList(path string) (ids []fileid.ID, err error) {
 func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Source, cluster *client.Client, excludedIDs []fileid.ID) error {
 	loss := fmt.Sprintf("backup %d began at %s: later uploads may be lost, and files that were deleted later return unless --exclude lists them",
 		source.Manifest.Generation, source.Manifest.GetStartTime().Format(time.RFC3339))
+	if source.Manifest.OutdatedSinceMs != 0 {
+		loss += fmt.Sprintf("; some volumes were unavailable, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
+	}
 	accessKeys, err := c.selectAccessKeys(source)
 	if err != nil {
 		return err

@@ -1,0 +1,129 @@
+package fencing
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/backup/capture"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
+)
+
+func (c *cluster) requireBackupWithOutage(config capture.Config) *repository.Manifest {
+	c.t.Helper()
+	manifest, err := c.runBackup(config)
+	require.ErrorContains(c.t, err, "were unavailable")
+	require.Equal(c.t, rpc.Unavailable, rpc.CodeOf(err))
+	require.NotNil(c.t, manifest)
+	return manifest
+}
+
+func countLiveFiles(manifest *repository.Manifest) (fileCount int) {
+	for _, summary := range manifest.Volumes {
+		fileCount += int(summary.LiveCount)
+	}
+	return fileCount
+}
+
+func TestUnavailableVolumeCostsABackupOnlyItsNewFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		config, ids := capture.Config{Target: targettest.NewMemory(nil)}, c.saveFiles(3)
+		c.requireBackup(config)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[0], "")
+		c.requireBackup(config)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[1], "")
+		c.saveFiles(1)
+		stopped, disks := c.replaceAllServers()
+		c.saveFiles(2)
+
+		manifest := c.requireBackupWithOutage(config)
+		require.Equal(c.t, 1+2, countLiveFiles(manifest), "the file from before the outage, and those on the new servers")
+		require.Zero(c.t, manifest.OutdatedSinceMs)
+		require.Less(c.t, manifest.FindVolume(c.parseVolume(ids[0])).OldestDeletionMs, manifest.StartTimeMs)
+		require.NotZero(c.t, manifest.FindVolume(c.parseVolume(ids[0])).OldestDeletionMs, "nothing is erased")
+		c.restartAll(stopped, disks)
+		require.Equal(c.t, 1+1+2, countLiveFiles(c.requireBackup(config)))
+	})
+}
+
+func TestUnavailableFileCostsABackupNoOtherFileOfItsVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.assignBatch(5)
+		for _, id := range ids {
+			c.sendToAny(http.StatusCreated, http.MethodPut, id, "the content of <"+id+">")
+		}
+		c.sealImmediately(ids[0])
+		time.Sleep(5 * time.Second)
+		for _, s := range servers {
+			c.flipByte(s.mounts.ListDisks()[0], "the content of <"+ids[1]+">", 0)
+		}
+		require.Equal(c.t, 4, countLiveFiles(c.requireBackupWithOutage(capture.Config{Target: targettest.NewMemory(nil)})))
+	})
+}
+
+func TestBackupReportsThatAnUnconfirmedVolumeLacksDeletes(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		config, ids := capture.Config{Target: targettest.NewMemory(nil)}, c.saveFiles(2)
+		complete := c.requireBackup(config)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[0], "")
+		c.startReady(c.newAddress(), newDisk())
+		c.setRepairPaused(true)
+		c.powerOff(servers[1])
+		c.powerOff(servers[2])
+		c.restartMetadata()
+		for range 2 {
+			manifest := c.requireBackupWithOutage(config)
+			require.Equal(c.t, 2, countLiveFiles(manifest))
+			require.Equal(c.t, complete.GetStartTime(), manifest.GetDeletesTime())
+		}
+	})
+}
+
+func TestBackupKeepsACutoverWhoseNewMapIsUnavailable(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.startMigration()
+		config, importer := capture.Config{Target: targettest.NewMemory(nil)}, importclient.New(c.startClient())
+		importFile := func(key uint64) {
+			session, err := importer.Open(c.t.Context(), sourceWithPart, importclient.Options{Owner: "test"})
+			require.NoError(c.t, err)
+			content := io.NewSectionReader(strings.NewReader("old"), 0, 3)
+			_, err = session.Save(c.t.Context(), key, 1, importclient.Stamp{}, content, importclient.Attributes{}, nil)
+			require.NoError(c.t, err)
+			require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{Switch: true}))
+			require.NoError(c.t, session.Close())
+		}
+		importFile(2)
+		c.requireBackup(config)
+		importFile(3)
+		c.replaceAllServers()
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "the backup is not complete")
+		require.Nil(c.t, manifest)
+	})
+}
+
+func TestBackupCompletesBesideAnUnavailableVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		config := capture.Config{Target: targettest.NewMemory(nil)}
+		c.requireBackup(config)
+		c.saveFiles(1)
+		c.replaceAllServers()
+		time.Sleep(5 * time.Second)
+		availableVolume := c.parseVolume(c.saveFiles(1)[0])
+		_, err := c.runBackup(config)
+		require.Error(c.t, err)
+
+		backups, err := repository.Open(c.t.Context(), config.Target, config.Key)
+		require.NoError(c.t, err)
+		manifest, err := backups.ReadLastManifest(c.t.Context())
+		require.NoError(c.t, err)
+		require.NotZero(c.t, manifest.FindVolume(availableVolume).GetLiveCount(), "the last manifest lacks the available file")
+	})
+}
