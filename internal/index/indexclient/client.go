@@ -121,7 +121,7 @@ type release struct {
 
 // New returns a client. Operations wait until Run has opened a lease. Queries need none.
 func New(transport Transport) *Client {
-	c := &Client{transport: transport, hasWork: async.NewSignal()}
+	c := &Client{transport: &witnessTransport{transport: transport}, hasWork: async.NewSignal()}
 	c.lookups.MaxInFlight, c.lookups.Process = maxInFlightCount, c.sendLookups
 	return c
 }
@@ -194,7 +194,10 @@ func (c *Client) ClaimFiles(ctx context.Context, ids ...fileid.ID) error {
 	for _, id := range ids {
 		claim.FileIds = append(claim.FileIds, schema.EncodeFileID(id))
 	}
-	_, err := c.ApplyOperation(ctx, &schema.Operation{Kind: &schema.Operation_ClaimFiles{ClaimFiles: claim}})
+	result, err := c.ApplyOperation(ctx, &schema.Operation{Kind: &schema.Operation_ClaimFiles{ClaimFiles: claim}})
+	if err == nil && result.Status == schema.Status_ALREADY_EXISTS {
+		err = rpc.Errorf(rpc.Unavailable, "the metadata has assigned a file id that the name index already owns, so its disks may be older copies")
+	}
 	if err != nil {
 		c.ReleaseFiles(ids...)
 	}

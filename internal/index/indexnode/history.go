@@ -15,10 +15,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/journal"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// The disks of a restarted majority may be copies, and only the archive witnesses this log. So a node proposes no
+// The disks of a restarted majority may be copies, and only the archive and the running gateways witness this log. So a node proposes no
 // command, answers no query and deletes no file until the log is confirmed: by a peer whose own confirmation has
 // not lapsed, or by a comparison with the archive.
 
@@ -57,6 +59,27 @@ func (r *replica) waitUntilConfirmed(ctx context.Context) error {
 		return rpc.Errorf(rpc.Unavailable, "the index has yet to compare its log with its archive: %v", *cause)
 	}
 	return rpc.Errorf(rpc.Unavailable, "the index has yet to compare its log with its archive")
+}
+
+// checkWitnessedPosition halts the node, and fails, if the log has lost a position that a caller has seen.
+func (r *replica) checkWitnessedPosition(ctx context.Context, position *history.Position) error {
+	switch relation := r.log.History().Compare(position); {
+	case relation <= history.Replaced, relation == history.Foreign: // The latter precedes a restore.
+		return nil
+	case relation == history.AheadInEra && r.hasMajority(): // This process has committed, so the era follows any rollback.
+		return nil
+	}
+	outcome := make(chan error, 1)
+	r.log.StartHistoryCheck(replog.HistoryCheck{Witness: "a gateway", Positions: []*history.Position{position}}, func(err error) { outcome <- err })
+	select {
+	case err := <-outcome:
+		if errors.Is(err, replog.ErrForeignHistory) {
+			return nil
+		}
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // confirmHistory runs the comparison after the start, and after each lapse of the confirmation.

@@ -92,6 +92,10 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
+	if err := r.checkWitnessedPosition(ctx, command.WitnessedPosition); err != nil {
+		return nil, err
+	}
+	command.WitnessedPosition = nil
 	if err := r.waitUntilConfirmed(ctx); err != nil {
 		return nil, err
 	}
@@ -103,7 +107,11 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 			return nil, err
 		}
 	}
-	return r.commitCommand(ctx, command)
+	result, err := r.commitCommand(ctx, command)
+	if err == nil {
+		result.Position = r.log.History().GetPosition()
+	}
+	return result, err
 }
 
 func isAdministrative(operation *schema.Operation) bool {
@@ -153,11 +161,18 @@ func (r *replica) runQuery(ctx context.Context, query *schema.Query) (*schema.Qu
 	if err := query.Check(); err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
+	if err := r.checkWitnessedPosition(ctx, query.WitnessedPosition); err != nil {
+		return nil, err
+	}
 	if err := r.waitForWrites(ctx, names.ListQueryConflictKeys(query)); err != nil {
 		return nil, err
 	}
 	result, err := pebblestore.Read(r.store, func(reader names.Reader) (*schema.QueryResult, error) { return names.RunQuery(reader, query) })
-	if err == nil && query.GetGetAccessKey() != nil && len(result.AccessKeys) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	result.Position = r.log.History().GetPosition()
+	if query.GetGetAccessKey() != nil && len(result.AccessKeys) > 0 {
 		err = r.node.config.SecretKey.decryptSecret(result.AccessKeys[0])
 	}
 	return result, err

@@ -119,7 +119,7 @@ func (t *transaction) applyOperation(lease *leaseRow, operation *schema.Operatio
 	}
 	switch kind := operation.Kind.(type) {
 	case *schema.Operation_ClaimFiles:
-		t.claimFiles(lease, kind.ClaimFiles.FileIds)
+		return t.claimFiles(lease, kind.ClaimFiles.FileIds)
 	case *schema.Operation_ReleaseFiles:
 		t.releaseFiles(lease, kind.ReleaseFiles.FileIds)
 	case *schema.Operation_PutObject:

@@ -1,6 +1,8 @@
 package names
 
 import (
+	"bytes"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/mosaic-lens/smalti/internal/index/schema"
@@ -23,6 +25,10 @@ func AppendReadKeys(keys [][]byte, command *schema.Command) [][]byte {
 	case *schema.Command_CollectLease:
 		set.addKeys(makeLeaseKey(kind.CollectLease.LeaseId))
 		set.addClaims(kind.CollectLease.LeaseId, kind.CollectLease.FileIds...)
+	case *schema.Command_RemoveGarbage:
+		for _, entry := range kind.RemoveGarbage.Entries {
+			set.addOwnedBit(entry.FileId)
+		}
 	case *schema.Command_CollectUploads:
 		set.addUploads(kind.CollectUploads.UploadIds...)
 	case *schema.Command_ApplyLifecycle:
@@ -37,11 +43,12 @@ func AppendReadKeys(keys [][]byte, command *schema.Command) [][]byte {
 	return set.keys
 }
 
-// readSet collects keys. It omits consecutive repetitions of a bucket and of an access key.
+// readSet collects keys. It omits consecutive repetitions of a bucket, an access key and a row of owned keys.
 type readSet struct {
 	keys            [][]byte
 	lastBucketID    uint64
 	lastAccessKeyID string
+	lastOwnedKey    []byte
 }
 
 func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
@@ -61,6 +68,16 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 	switch kind := operation.Kind.(type) {
 	case *schema.Operation_ClaimFiles:
 		s.addClaims(leaseID, kind.ClaimFiles.FileIds...)
+		for _, fileID := range kind.ClaimFiles.FileIds {
+			s.addOwnedBit(fileID)
+		}
+	case *schema.Operation_LoadRows:
+		for _, row := range kind.LoadRows.Rows {
+			s.addOwnedBit(findLoadedFileID(row))
+			if len(row.GetKey()) > 0 && row.Key[0] == bucketConfigTable {
+				s.addKeys(row.Key)
+			}
+		}
 	case *schema.Operation_ReleaseFiles:
 		s.addClaims(leaseID, kind.ReleaseFiles.FileIds...)
 	case *schema.Operation_PutObject:
@@ -127,6 +144,13 @@ func (s *readSet) addClaims(leaseID uint64, fileIDs ...[]byte) {
 		if len(fileID) > 0 {
 			s.addKeys(makeClaimKey(leaseID, fileID))
 		}
+	}
+}
+
+func (s *readSet) addOwnedBit(fileID []byte) {
+	if key, _ := locateOwnedBit(fileID); len(fileID) > 0 && !bytes.Equal(key, s.lastOwnedKey) {
+		s.addKeys(key)
+		s.lastOwnedKey = key
 	}
 }
 

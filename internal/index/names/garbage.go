@@ -66,6 +66,7 @@ func (t *transaction) removeGarbage(command *schema.RemoveGarbage) {
 	for _, entry := range command.Entries {
 		if entry.DueTimeMs <= limit {
 			t.deleteRow(makeGarbageKey(entry.DueTimeMs, entry.FileId))
+			t.setOwnedBit(entry.FileId, 0)
 		}
 	}
 }

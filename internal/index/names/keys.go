@@ -17,6 +17,7 @@ const (
 	claimTable        = 'c'
 	fenceTable        = 'f'
 	garbageTable      = 'g'
+	ownedKeyTable     = 'k'
 	leaseTable        = 'l'
 	resultTable       = 'm'
 	uploadNameTable   = 'n'
@@ -104,7 +105,7 @@ func isValidKey(key []byte) bool {
 		return size == 1
 	case bucketNameTable, accessKeyTable:
 		return size > 1
-	case bucketTable, bucketConfigTable, fenceTable, leaseTable, retryTable:
+	case bucketTable, bucketConfigTable, fenceTable, ownedKeyTable, leaseTable, retryTable:
 		return size == numberedKeySize
 	case claimTable, garbageTable:
 		return size == numberedKeySize+schema.FileIDSize

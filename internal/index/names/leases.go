@@ -126,13 +126,19 @@ func (t *transaction) expireLease(lease *leaseRow, releasedFileIDs [][]byte) {
 	t.writeLease(lease)
 }
 
-func (t *transaction) claimFiles(lease *leaseRow, fileIDs [][]byte) {
+func (t *transaction) claimFiles(lease *leaseRow, fileIDs [][]byte) schema.Status {
+	hasOtherOwner := func(fileID []byte) bool { return t.isOwned(fileID) && !t.hasRow(makeClaimKey(lease.id, fileID)) }
+	if slices.ContainsFunc(fileIDs, hasOtherOwner) {
+		return schema.Status_ALREADY_EXISTS
+	}
 	for _, fileID := range fileIDs {
 		if key := makeClaimKey(lease.id, fileID); !t.hasRow(key) {
 			t.writeValue(key, []byte{})
+			t.setOwnedBit(fileID, 1)
 			lease.ClaimCount++
 		}
 	}
+	return schema.Status_OK
 }
 
 func (t *transaction) releaseFiles(lease *leaseRow, fileIDs [][]byte) {

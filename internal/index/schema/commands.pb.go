@@ -9,6 +9,7 @@
 package schema
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/log/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -27,6 +28,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest cluster version that has every kind and field of this command.
 	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The last position of the log that the sender has got in a result. A node whose log lacks it halts. It has no effect on the state.
+	WitnessedPosition *history.Position `protobuf:"bytes,60,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Batch
@@ -79,6 +82,13 @@ func (x *Command) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Command) GetWitnessedPosition() *history.Position {
+	if x != nil {
+		return x.WitnessedPosition
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1357,7 +1367,8 @@ func (x *WriteGuard) GetAttempt() *Attempt {
 }
 
 // ClaimFiles makes the lease the owner of newly assigned ids. The sender claims an id only once,
-// and sends no content to it before the claim is acknowledged.
+// and sends no content to it before the claim is acknowledged. From cluster version 5 on, the operation
+// gets ALREADY_EXISTS if an id has another owner.
 type ClaimFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileIds       [][]byte               `protobuf:"bytes,1,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
@@ -2810,9 +2821,10 @@ var File_internal_index_schema_commands_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/schema/commands.proto\x12\fsmalti.index\x1a internal/index/schema/rows.proto\"\xbf\x05\n" +
+	"$internal/index/schema/commands.proto\x12\fsmalti.index\x1a internal/index/schema/rows.proto\x1a\"internal/log/history/history.proto\"\x88\x06\n" +
 	"\aCommand\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12G\n" +
+	"\x12witnessed_position\x18< \x01(\v2\x18.smalti.history.PositionR\x11witnessedPosition\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x13.smalti.index.BatchH\x00R\x05batch\x128\n" +
 	"\n" +
 	"open_lease\x18\x03 \x01(\v2\x17.smalti.index.OpenLeaseH\x00R\topenLease\x12;\n" +
@@ -3027,124 +3039,126 @@ func file_internal_index_schema_commands_proto_rawDescGZIP() []byte {
 
 var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_index_schema_commands_proto_goTypes = []any{
-	(*Command)(nil),         // 0: smalti.index.Command
-	(*OpenLease)(nil),       // 1: smalti.index.OpenLease
-	(*CloseLease)(nil),      // 2: smalti.index.CloseLease
-	(*Batch)(nil),           // 3: smalti.index.Batch
-	(*ReportNode)(nil),      // 4: smalti.index.ReportNode
-	(*RaiseVersion)(nil),    // 5: smalti.index.RaiseVersion
-	(*CollectLease)(nil),    // 6: smalti.index.CollectLease
-	(*CollectUploads)(nil),  // 7: smalti.index.CollectUploads
-	(*ApplyLifecycle)(nil),  // 8: smalti.index.ApplyLifecycle
-	(*ObjectVersion)(nil),   // 9: smalti.index.ObjectVersion
-	(*RemoveGarbage)(nil),   // 10: smalti.index.RemoveGarbage
-	(*Garbage)(nil),         // 11: smalti.index.Garbage
-	(*RecordRestore)(nil),   // 12: smalti.index.RecordRestore
-	(*Operation)(nil),       // 13: smalti.index.Operation
-	(*WriteGuard)(nil),      // 14: smalti.index.WriteGuard
-	(*ClaimFiles)(nil),      // 15: smalti.index.ClaimFiles
-	(*ReleaseFiles)(nil),    // 16: smalti.index.ReleaseFiles
-	(*Condition)(nil),       // 17: smalti.index.Condition
-	(*PutObject)(nil),       // 18: smalti.index.PutObject
-	(*UpdateObject)(nil),    // 19: smalti.index.UpdateObject
-	(*DeleteObject)(nil),    // 20: smalti.index.DeleteObject
-	(*CreateUpload)(nil),    // 21: smalti.index.CreateUpload
-	(*TokenUse)(nil),        // 22: smalti.index.TokenUse
-	(*UploadRef)(nil),       // 23: smalti.index.UploadRef
-	(*PutPart)(nil),         // 24: smalti.index.PutPart
-	(*CompleteUpload)(nil),  // 25: smalti.index.CompleteUpload
-	(*ListedPart)(nil),      // 26: smalti.index.ListedPart
-	(*AbortUpload)(nil),     // 27: smalti.index.AbortUpload
-	(*AppendPart)(nil),      // 28: smalti.index.AppendPart
-	(*FinishUpload)(nil),    // 29: smalti.index.FinishUpload
-	(*CreateBucket)(nil),    // 30: smalti.index.CreateBucket
-	(*ConfigureBucket)(nil), // 31: smalti.index.ConfigureBucket
-	(*DeleteBucket)(nil),    // 32: smalti.index.DeleteBucket
-	(*DeleteAccessKey)(nil), // 33: smalti.index.DeleteAccessKey
-	(*AcquireHold)(nil),     // 34: smalti.index.AcquireHold
-	(*RenewHold)(nil),       // 35: smalti.index.RenewHold
-	(*ReleaseHold)(nil),     // 36: smalti.index.ReleaseHold
-	(*LoadRows)(nil),        // 37: smalti.index.LoadRows
-	(*Row)(nil),             // 38: smalti.index.Row
-	(*NodeReport)(nil),      // 39: smalti.index.NodeReport
-	(*Credential)(nil),      // 40: smalti.index.Credential
-	(*AccessKey)(nil),       // 41: smalti.index.AccessKey
-	(*Settings)(nil),        // 42: smalti.index.Settings
-	(*Attempt)(nil),         // 43: smalti.index.Attempt
-	(*Content)(nil),         // 44: smalti.index.Content
-	(*Metadata)(nil),        // 45: smalti.index.Metadata
-	(*Pair)(nil),            // 46: smalti.index.Pair
-	(*Checksum)(nil),        // 47: smalti.index.Checksum
-	(*MultipartTarget)(nil), // 48: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 49: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),    // 50: smalti.index.BucketConfig
+	(*Command)(nil),          // 0: smalti.index.Command
+	(*OpenLease)(nil),        // 1: smalti.index.OpenLease
+	(*CloseLease)(nil),       // 2: smalti.index.CloseLease
+	(*Batch)(nil),            // 3: smalti.index.Batch
+	(*ReportNode)(nil),       // 4: smalti.index.ReportNode
+	(*RaiseVersion)(nil),     // 5: smalti.index.RaiseVersion
+	(*CollectLease)(nil),     // 6: smalti.index.CollectLease
+	(*CollectUploads)(nil),   // 7: smalti.index.CollectUploads
+	(*ApplyLifecycle)(nil),   // 8: smalti.index.ApplyLifecycle
+	(*ObjectVersion)(nil),    // 9: smalti.index.ObjectVersion
+	(*RemoveGarbage)(nil),    // 10: smalti.index.RemoveGarbage
+	(*Garbage)(nil),          // 11: smalti.index.Garbage
+	(*RecordRestore)(nil),    // 12: smalti.index.RecordRestore
+	(*Operation)(nil),        // 13: smalti.index.Operation
+	(*WriteGuard)(nil),       // 14: smalti.index.WriteGuard
+	(*ClaimFiles)(nil),       // 15: smalti.index.ClaimFiles
+	(*ReleaseFiles)(nil),     // 16: smalti.index.ReleaseFiles
+	(*Condition)(nil),        // 17: smalti.index.Condition
+	(*PutObject)(nil),        // 18: smalti.index.PutObject
+	(*UpdateObject)(nil),     // 19: smalti.index.UpdateObject
+	(*DeleteObject)(nil),     // 20: smalti.index.DeleteObject
+	(*CreateUpload)(nil),     // 21: smalti.index.CreateUpload
+	(*TokenUse)(nil),         // 22: smalti.index.TokenUse
+	(*UploadRef)(nil),        // 23: smalti.index.UploadRef
+	(*PutPart)(nil),          // 24: smalti.index.PutPart
+	(*CompleteUpload)(nil),   // 25: smalti.index.CompleteUpload
+	(*ListedPart)(nil),       // 26: smalti.index.ListedPart
+	(*AbortUpload)(nil),      // 27: smalti.index.AbortUpload
+	(*AppendPart)(nil),       // 28: smalti.index.AppendPart
+	(*FinishUpload)(nil),     // 29: smalti.index.FinishUpload
+	(*CreateBucket)(nil),     // 30: smalti.index.CreateBucket
+	(*ConfigureBucket)(nil),  // 31: smalti.index.ConfigureBucket
+	(*DeleteBucket)(nil),     // 32: smalti.index.DeleteBucket
+	(*DeleteAccessKey)(nil),  // 33: smalti.index.DeleteAccessKey
+	(*AcquireHold)(nil),      // 34: smalti.index.AcquireHold
+	(*RenewHold)(nil),        // 35: smalti.index.RenewHold
+	(*ReleaseHold)(nil),      // 36: smalti.index.ReleaseHold
+	(*LoadRows)(nil),         // 37: smalti.index.LoadRows
+	(*Row)(nil),              // 38: smalti.index.Row
+	(*history.Position)(nil), // 39: smalti.history.Position
+	(*NodeReport)(nil),       // 40: smalti.index.NodeReport
+	(*Credential)(nil),       // 41: smalti.index.Credential
+	(*AccessKey)(nil),        // 42: smalti.index.AccessKey
+	(*Settings)(nil),         // 43: smalti.index.Settings
+	(*Attempt)(nil),          // 44: smalti.index.Attempt
+	(*Content)(nil),          // 45: smalti.index.Content
+	(*Metadata)(nil),         // 46: smalti.index.Metadata
+	(*Pair)(nil),             // 47: smalti.index.Pair
+	(*Checksum)(nil),         // 48: smalti.index.Checksum
+	(*MultipartTarget)(nil),  // 49: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil),  // 50: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),     // 51: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
-	3,  // 0: smalti.index.Command.batch:type_name -> smalti.index.Batch
-	1,  // 1: smalti.index.Command.open_lease:type_name -> smalti.index.OpenLease
-	2,  // 2: smalti.index.Command.close_lease:type_name -> smalti.index.CloseLease
-	4,  // 3: smalti.index.Command.report_node:type_name -> smalti.index.ReportNode
-	5,  // 4: smalti.index.Command.raise_version:type_name -> smalti.index.RaiseVersion
-	6,  // 5: smalti.index.Command.collect_lease:type_name -> smalti.index.CollectLease
-	7,  // 6: smalti.index.Command.collect_uploads:type_name -> smalti.index.CollectUploads
-	8,  // 7: smalti.index.Command.apply_lifecycle:type_name -> smalti.index.ApplyLifecycle
-	10, // 8: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
-	12, // 9: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
-	13, // 10: smalti.index.Batch.operations:type_name -> smalti.index.Operation
-	39, // 11: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
-	9,  // 12: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
-	11, // 13: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
-	40, // 14: smalti.index.Operation.credential:type_name -> smalti.index.Credential
-	14, // 15: smalti.index.Operation.guard:type_name -> smalti.index.WriteGuard
-	15, // 16: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
-	16, // 17: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
-	18, // 18: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
-	19, // 19: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
-	20, // 20: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
-	21, // 21: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
-	24, // 22: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
-	25, // 23: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
-	27, // 24: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
-	28, // 25: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
-	29, // 26: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
-	30, // 27: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
-	31, // 28: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
-	32, // 29: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
-	41, // 30: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
-	33, // 31: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
-	34, // 32: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
-	35, // 33: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
-	36, // 34: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
-	42, // 35: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
-	37, // 36: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
-	43, // 37: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
-	17, // 38: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	44, // 39: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	45, // 40: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	46, // 41: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	17, // 42: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	45, // 43: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	46, // 44: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	47, // 45: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	17, // 46: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	48, // 47: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	49, // 48: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	22, // 49: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	23, // 50: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	44, // 51: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	23, // 52: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	17, // 53: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	26, // 54: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	47, // 55: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	23, // 56: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	44, // 57: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	50, // 58: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	38, // 59: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	39, // 0: smalti.index.Command.witnessed_position:type_name -> smalti.history.Position
+	3,  // 1: smalti.index.Command.batch:type_name -> smalti.index.Batch
+	1,  // 2: smalti.index.Command.open_lease:type_name -> smalti.index.OpenLease
+	2,  // 3: smalti.index.Command.close_lease:type_name -> smalti.index.CloseLease
+	4,  // 4: smalti.index.Command.report_node:type_name -> smalti.index.ReportNode
+	5,  // 5: smalti.index.Command.raise_version:type_name -> smalti.index.RaiseVersion
+	6,  // 6: smalti.index.Command.collect_lease:type_name -> smalti.index.CollectLease
+	7,  // 7: smalti.index.Command.collect_uploads:type_name -> smalti.index.CollectUploads
+	8,  // 8: smalti.index.Command.apply_lifecycle:type_name -> smalti.index.ApplyLifecycle
+	10, // 9: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
+	12, // 10: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
+	13, // 11: smalti.index.Batch.operations:type_name -> smalti.index.Operation
+	40, // 12: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
+	9,  // 13: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
+	11, // 14: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
+	41, // 15: smalti.index.Operation.credential:type_name -> smalti.index.Credential
+	14, // 16: smalti.index.Operation.guard:type_name -> smalti.index.WriteGuard
+	15, // 17: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
+	16, // 18: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
+	18, // 19: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
+	19, // 20: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
+	20, // 21: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
+	21, // 22: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
+	24, // 23: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
+	25, // 24: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
+	27, // 25: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
+	28, // 26: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
+	29, // 27: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
+	30, // 28: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
+	31, // 29: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
+	32, // 30: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
+	42, // 31: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
+	33, // 32: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
+	34, // 33: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
+	35, // 34: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
+	36, // 35: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
+	43, // 36: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
+	37, // 37: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
+	44, // 38: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
+	17, // 39: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	45, // 40: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	46, // 41: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	47, // 42: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	17, // 43: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	46, // 44: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	47, // 45: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	48, // 46: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	17, // 47: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	49, // 48: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	50, // 49: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	22, // 50: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	23, // 51: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	45, // 52: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	23, // 53: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	17, // 54: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	26, // 55: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	48, // 56: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	23, // 57: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	45, // 58: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	51, // 59: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	38, // 60: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }

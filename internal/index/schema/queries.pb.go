@@ -9,6 +9,7 @@
 package schema
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/log/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -28,6 +29,8 @@ type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the query fails unless this access key still exists.
 	Credential *Credential `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	// The last position of the log that the sender has got in a result. A node whose log lacks it halts.
+	WitnessedPosition *history.Position `protobuf:"bytes,60,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_GetObject
@@ -80,6 +83,13 @@ func (*Query) Descriptor() ([]byte, []int) {
 func (x *Query) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
+	}
+	return nil
+}
+
+func (x *Query) GetWitnessedPosition() *history.Position {
+	if x != nil {
+		return x.WitnessedPosition
 	}
 	return nil
 }
@@ -1042,6 +1052,8 @@ func (x *NamedObject) GetObject() *Object {
 type QueryResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=smalti.index.Status" json:"status,omitempty"`
+	// A position of the log that includes this result.
+	Position *history.Position `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
 	// The state that was read.
 	Sequence       uint64         `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	TimeMs         int64          `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1102,6 +1114,13 @@ func (x *QueryResult) GetStatus() Status {
 		return x.Status
 	}
 	return Status_OK
+}
+
+func (x *QueryResult) GetPosition() *history.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 func (x *QueryResult) GetSequence() uint64 {
@@ -1227,11 +1246,12 @@ var File_internal_index_schema_queries_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\n" +
-	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\"\xd2\x06\n" +
+	"#internal/index/schema/queries.proto\x12\fsmalti.index\x1a$internal/index/schema/commands.proto\x1a internal/index/schema/rows.proto\x1a\"internal/log/history/history.proto\"\x9b\a\n" +
 	"\x05Query\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.smalti.index.CredentialR\n" +
-	"credential\x128\n" +
+	"credential\x12G\n" +
+	"\x12witnessed_position\x18< \x01(\v2\x18.smalti.history.PositionR\x11witnessedPosition\x128\n" +
 	"\n" +
 	"get_object\x18\x02 \x01(\v2\x17.smalti.index.GetObjectH\x00R\tgetObject\x12>\n" +
 	"\flist_objects\x18\x03 \x01(\v2\x19.smalti.index.ListObjectsH\x00R\vlistObjects\x12>\n" +
@@ -1295,9 +1315,10 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	" \x01(\bR\x13hasGarbageWatermark\"O\n" +
 	"\vNamedObject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xb1\x06\n" +
+	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xe7\x06\n" +
 	"\vQueryResult\x12,\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x1a\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x124\n" +
+	"\bposition\x18< \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12,\n" +
 	"\x06bucket\x18\x04 \x01(\v2\x14.smalti.index.BucketR\x06bucket\x12,\n" +
@@ -1350,51 +1371,54 @@ var file_internal_index_schema_queries_proto_goTypes = []any{
 	(*NamedObject)(nil),         // 14: smalti.index.NamedObject
 	(*QueryResult)(nil),         // 15: smalti.index.QueryResult
 	(*Credential)(nil),          // 16: smalti.index.Credential
-	(*UploadRef)(nil),           // 17: smalti.index.UploadRef
-	(*Object)(nil),              // 18: smalti.index.Object
-	(Status)(0),                 // 19: smalti.index.Status
-	(*Bucket)(nil),              // 20: smalti.index.Bucket
-	(*Upload)(nil),              // 21: smalti.index.Upload
-	(*Part)(nil),                // 22: smalti.index.Part
-	(*BucketConfig)(nil),        // 23: smalti.index.BucketConfig
-	(*AccessKey)(nil),           // 24: smalti.index.AccessKey
-	(*State)(nil),               // 25: smalti.index.State
+	(*history.Position)(nil),    // 17: smalti.history.Position
+	(*UploadRef)(nil),           // 18: smalti.index.UploadRef
+	(*Object)(nil),              // 19: smalti.index.Object
+	(Status)(0),                 // 20: smalti.index.Status
+	(*Bucket)(nil),              // 21: smalti.index.Bucket
+	(*Upload)(nil),              // 22: smalti.index.Upload
+	(*Part)(nil),                // 23: smalti.index.Part
+	(*BucketConfig)(nil),        // 24: smalti.index.BucketConfig
+	(*AccessKey)(nil),           // 25: smalti.index.AccessKey
+	(*State)(nil),               // 26: smalti.index.State
 }
 var file_internal_index_schema_queries_proto_depIdxs = []int32{
 	16, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
-	1,  // 1: smalti.index.Query.get_object:type_name -> smalti.index.GetObject
-	4,  // 2: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
-	5,  // 3: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
-	6,  // 4: smalti.index.Query.list_parts:type_name -> smalti.index.ListParts
-	7,  // 5: smalti.index.Query.locate_parts:type_name -> smalti.index.LocateParts
-	9,  // 6: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
-	10, // 7: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
-	11, // 8: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
-	12, // 9: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
-	13, // 10: smalti.index.Query.get_state:type_name -> smalti.index.GetState
-	2,  // 11: smalti.index.Query.get_objects:type_name -> smalti.index.GetObjects
-	8,  // 12: smalti.index.Query.list_finished_uploads:type_name -> smalti.index.ListFinishedUploads
-	3,  // 13: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
-	3,  // 14: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
-	17, // 15: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
-	17, // 16: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
-	18, // 17: smalti.index.NamedObject.object:type_name -> smalti.index.Object
-	19, // 18: smalti.index.QueryResult.status:type_name -> smalti.index.Status
-	20, // 19: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
-	18, // 20: smalti.index.QueryResult.object:type_name -> smalti.index.Object
-	14, // 21: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
-	21, // 22: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
-	21, // 23: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
-	22, // 24: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
-	23, // 25: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
-	20, // 26: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
-	24, // 27: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
-	25, // 28: smalti.index.QueryResult.state:type_name -> smalti.index.State
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 1: smalti.index.Query.witnessed_position:type_name -> smalti.history.Position
+	1,  // 2: smalti.index.Query.get_object:type_name -> smalti.index.GetObject
+	4,  // 3: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
+	5,  // 4: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
+	6,  // 5: smalti.index.Query.list_parts:type_name -> smalti.index.ListParts
+	7,  // 6: smalti.index.Query.locate_parts:type_name -> smalti.index.LocateParts
+	9,  // 7: smalti.index.Query.get_bucket:type_name -> smalti.index.GetBucket
+	10, // 8: smalti.index.Query.list_buckets:type_name -> smalti.index.ListBuckets
+	11, // 9: smalti.index.Query.get_access_key:type_name -> smalti.index.GetAccessKey
+	12, // 10: smalti.index.Query.list_access_keys:type_name -> smalti.index.ListAccessKeys
+	13, // 11: smalti.index.Query.get_state:type_name -> smalti.index.GetState
+	2,  // 12: smalti.index.Query.get_objects:type_name -> smalti.index.GetObjects
+	8,  // 13: smalti.index.Query.list_finished_uploads:type_name -> smalti.index.ListFinishedUploads
+	3,  // 14: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
+	3,  // 15: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
+	18, // 16: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
+	18, // 17: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
+	19, // 18: smalti.index.NamedObject.object:type_name -> smalti.index.Object
+	20, // 19: smalti.index.QueryResult.status:type_name -> smalti.index.Status
+	17, // 20: smalti.index.QueryResult.position:type_name -> smalti.history.Position
+	21, // 21: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
+	19, // 22: smalti.index.QueryResult.object:type_name -> smalti.index.Object
+	14, // 23: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
+	22, // 24: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
+	22, // 25: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
+	23, // 26: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
+	24, // 27: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
+	21, // 28: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
+	25, // 29: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
+	26, // 30: smalti.index.QueryResult.state:type_name -> smalti.index.State
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_queries_proto_init() }

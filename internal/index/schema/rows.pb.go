@@ -9,6 +9,7 @@
 package schema
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/log/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -2271,6 +2272,8 @@ func (x *RetryList) GetAttempts() []*Attempt {
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=smalti.index.Status" json:"status,omitempty"`
+	// A position of the log that includes this result. No row has it.
+	Position *history.Position `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
 	// The log time, which is the modification time of all that the command wrote.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Batch: one for each operation, if status is OK.
@@ -2320,6 +2323,13 @@ func (x *Result) GetStatus() Status {
 		return x.Status
 	}
 	return Status_OK
+}
+
+func (x *Result) GetPosition() *history.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 func (x *Result) GetTimeMs() int64 {
@@ -2477,7 +2487,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\"\xb5\x04\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xb5\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2685,9 +2695,10 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x01 \x01(\x06R\finvocationId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\">\n" +
 	"\tRetryList\x121\n" +
-	"\battempts\x18\x01 \x03(\v2\x15.smalti.index.AttemptR\battempts\"\xf1\x01\n" +
+	"\battempts\x18\x01 \x03(\v2\x15.smalti.index.AttemptR\battempts\"\xa7\x02\n" +
 	"\x06Result\x12,\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x12\x17\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x124\n" +
+	"\bposition\x18< \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1d.smalti.index.OperationResultR\n" +
@@ -2749,35 +2760,36 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_index_schema_rows_proto_goTypes = []any{
-	(Status)(0),             // 0: smalti.index.Status
-	(Checksum_Algorithm)(0), // 1: smalti.index.Checksum.Algorithm
-	(Upload_Phase)(0),       // 2: smalti.index.Upload.Phase
-	(*State)(nil),           // 3: smalti.index.State
-	(*NodeReport)(nil),      // 4: smalti.index.NodeReport
-	(*Settings)(nil),        // 5: smalti.index.Settings
-	(*Hold)(nil),            // 6: smalti.index.Hold
-	(*Pair)(nil),            // 7: smalti.index.Pair
-	(*Bucket)(nil),          // 8: smalti.index.Bucket
-	(*BucketName)(nil),      // 9: smalti.index.BucketName
-	(*BucketConfig)(nil),    // 10: smalti.index.BucketConfig
-	(*CorsRule)(nil),        // 11: smalti.index.CorsRule
-	(*LifecycleRule)(nil),   // 12: smalti.index.LifecycleRule
-	(*AccessKey)(nil),       // 13: smalti.index.AccessKey
-	(*Credential)(nil),      // 14: smalti.index.Credential
-	(*Checksum)(nil),        // 15: smalti.index.Checksum
-	(*Metadata)(nil),        // 16: smalti.index.Metadata
-	(*Object)(nil),          // 17: smalti.index.Object
-	(*Upload)(nil),          // 18: smalti.index.Upload
-	(*MultipartTarget)(nil), // 19: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil), // 20: smalti.index.ResumableTarget
-	(*Content)(nil),         // 21: smalti.index.Content
-	(*Part)(nil),            // 22: smalti.index.Part
-	(*Lease)(nil),           // 23: smalti.index.Lease
-	(*Fence)(nil),           // 24: smalti.index.Fence
-	(*Attempt)(nil),         // 25: smalti.index.Attempt
-	(*RetryList)(nil),       // 26: smalti.index.RetryList
-	(*Result)(nil),          // 27: smalti.index.Result
-	(*OperationResult)(nil), // 28: smalti.index.OperationResult
+	(Status)(0),              // 0: smalti.index.Status
+	(Checksum_Algorithm)(0),  // 1: smalti.index.Checksum.Algorithm
+	(Upload_Phase)(0),        // 2: smalti.index.Upload.Phase
+	(*State)(nil),            // 3: smalti.index.State
+	(*NodeReport)(nil),       // 4: smalti.index.NodeReport
+	(*Settings)(nil),         // 5: smalti.index.Settings
+	(*Hold)(nil),             // 6: smalti.index.Hold
+	(*Pair)(nil),             // 7: smalti.index.Pair
+	(*Bucket)(nil),           // 8: smalti.index.Bucket
+	(*BucketName)(nil),       // 9: smalti.index.BucketName
+	(*BucketConfig)(nil),     // 10: smalti.index.BucketConfig
+	(*CorsRule)(nil),         // 11: smalti.index.CorsRule
+	(*LifecycleRule)(nil),    // 12: smalti.index.LifecycleRule
+	(*AccessKey)(nil),        // 13: smalti.index.AccessKey
+	(*Credential)(nil),       // 14: smalti.index.Credential
+	(*Checksum)(nil),         // 15: smalti.index.Checksum
+	(*Metadata)(nil),         // 16: smalti.index.Metadata
+	(*Object)(nil),           // 17: smalti.index.Object
+	(*Upload)(nil),           // 18: smalti.index.Upload
+	(*MultipartTarget)(nil),  // 19: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil),  // 20: smalti.index.ResumableTarget
+	(*Content)(nil),          // 21: smalti.index.Content
+	(*Part)(nil),             // 22: smalti.index.Part
+	(*Lease)(nil),            // 23: smalti.index.Lease
+	(*Fence)(nil),            // 24: smalti.index.Fence
+	(*Attempt)(nil),          // 25: smalti.index.Attempt
+	(*RetryList)(nil),        // 26: smalti.index.RetryList
+	(*Result)(nil),           // 27: smalti.index.Result
+	(*OperationResult)(nil),  // 28: smalti.index.OperationResult
+	(*history.Position)(nil), // 29: smalti.history.Position
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	4,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
@@ -2805,14 +2817,15 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	21, // 22: smalti.index.Part.content:type_name -> smalti.index.Content
 	25, // 23: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
 	0,  // 24: smalti.index.Result.status:type_name -> smalti.index.Status
-	28, // 25: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 26: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	17, // 27: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	29, // 25: smalti.index.Result.position:type_name -> smalti.history.Position
+	28, // 26: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 27: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	17, // 28: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }
