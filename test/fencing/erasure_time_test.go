@@ -20,7 +20,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const shortReclaimDeadline = 20 * time.Second
@@ -354,9 +353,9 @@ func (c *cluster) deleteImportedFiles(publishesMap bool) (deleted, live string) 
 	if publishesMap {
 		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{}))
 	}
-	require.NoError(c.t, session.Close())
 	time.Sleep(time.Second)
 	require.Equal(c.t, 3, c.countCopies(contents[2]))
+	require.NoError(c.t, session.Close())
 	for key := range contents {
 		record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: key, Cookie: 2}
 		_, err = protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
@@ -378,9 +377,6 @@ func TestImportedFileWithARecordedDeleteIsErased(t *testing.T) {
 func TestUnpublishedFileWithARecordedDeleteIsErased(t *testing.T) {
 	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, _ []*server) {
 		deleted, _ := c.deleteImportedFiles(false)
-		copyCount := c.countCopies(deleted)
-		knownbug.ExpectFailure(c.t, "An unpublished imported file can be reported as erased", "copies remain", func(t require.TestingT) {
-			require.Zero(t, copyCount, "copies remain")
-		})
+		require.Zero(c.t, c.countCopies(deleted), "copies remain")
 	})
 }

@@ -207,6 +207,8 @@ type LookupImportRequest struct {
 	ArchiveIndex *uint32 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3,oneof" json:"archive_index,omitempty"`
 	// Always set. Without it, a metadata node of release 0.3.0 adds the deletes of all archives to the state.
 	ReadsArchives bool `protobuf:"varint,7,opt,name=reads_archives,json=readsArchives,proto3" json:"reads_archives,omitempty"`
+	// Asks for is_map_persisted.
+	PersistsMap   bool `protobuf:"varint,8,opt,name=persists_map,json=persistsMap,proto3" json:"persists_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *LookupImportRequest) GetReadsArchives() bool {
 	return false
 }
 
+func (x *LookupImportRequest) GetPersistsMap() bool {
+	if x != nil {
+		return x.PersistsMap
+	}
+	return false
+}
+
 type LookupImportResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *ImportSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -307,9 +316,11 @@ type LookupImportResponse struct {
 	// An import volume or archive whose replicas have not confirmed it since a rebuild or the restart of a majority, or 0.
 	UnconfirmedPart uint32 `protobuf:"varint,8,opt,name=unconfirmed_part,json=unconfirmedPart,proto3" json:"unconfirmed_part,omitempty"`
 	// Set if a private collection lists the volume in imported_volumes, with or without a state.
-	PrivateClass  *VolumeClass `protobuf:"bytes,9,opt,name=private_class,json=privateClass,proto3" json:"private_class,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PrivateClass *VolumeClass `protobuf:"bytes,9,opt,name=private_class,json=privateClass,proto3" json:"private_class,omitempty"`
+	// The catalogs have the map of state, if any, as after its PUBLISH. Release 0.4.0 never sets it.
+	IsMapPersisted bool `protobuf:"varint,10,opt,name=is_map_persisted,json=isMapPersisted,proto3" json:"is_map_persisted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupImportResponse) Reset() {
@@ -403,6 +414,13 @@ func (x *LookupImportResponse) GetPrivateClass() *VolumeClass {
 		return x.PrivateClass
 	}
 	return nil
+}
+
+func (x *LookupImportResponse) GetIsMapPersisted() bool {
+	if x != nil {
+		return x.IsMapPersisted
+	}
+	return false
 }
 
 // ImportPart has bitmaps as in GetFileStatesResponse.
@@ -1040,7 +1058,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
 	"\f_is_finishedB\x0f\n" +
-	"\r_is_suspended\"\xb2\x02\n" +
+	"\r_is_suspended\"\xd5\x02\n" +
 	"\x13LookupImportRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\x12\"\n" +
@@ -1049,9 +1067,10 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x06cookie\x18\x04 \x01(\aR\x06cookie\x12*\n" +
 	"\x11known_map_version\x18\x05 \x01(\x04R\x0fknownMapVersion\x12(\n" +
 	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01\x12%\n" +
-	"\x0ereads_archives\x18\a \x01(\bR\rreadsArchivesB\r\n" +
+	"\x0ereads_archives\x18\a \x01(\bR\rreadsArchives\x12!\n" +
+	"\fpersists_map\x18\b \x01(\bR\vpersistsMapB\r\n" +
 	"\v_needle_keyB\x10\n" +
-	"\x0e_archive_index\"\xcf\x03\n" +
+	"\x0e_archive_index\"\xf9\x03\n" +
 	"\x14LookupImportResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x121\n" +
@@ -1062,7 +1081,9 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\x121\n" +
 	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\x12)\n" +
 	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\x12A\n" +
-	"\rprivate_class\x18\t \x01(\v2\x1c.smalti.protocol.VolumeClassR\fprivateClass\"\xcf\x01\n" +
+	"\rprivate_class\x18\t \x01(\v2\x1c.smalti.protocol.VolumeClassR\fprivateClass\x12(\n" +
+	"\x10is_map_persisted\x18\n" +
+	" \x01(\bR\x0eisMapPersisted\"\xcf\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +

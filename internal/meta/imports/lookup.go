@@ -34,6 +34,13 @@ func (s *Service) serveLookupImport(ctx context.Context, request *protocol.Looku
 			part.Committed, part.Deleted, part.ExpiryMarks = states.GetCommitted(), states.GetDeleted(), states.GetVolume().GetExpiryMarks()
 		}
 	}
+	if state := response.State; request.PersistsMap && state.GetMapFile() != 0 {
+		published := &protocol.ChangeImportRequest{Source: request.Source, MapFile: state.MapFile, MapVersion: state.MapVersion}
+		if err := s.persistMap(ctx, published); err != nil {
+			return nil, err
+		}
+	}
+	response.IsMapPersisted = request.PersistsMap
 	if request.NeedleKey != nil || request.ArchiveIndex != nil {
 		err = s.addRecordedDeletes(request, response)
 	}

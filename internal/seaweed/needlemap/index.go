@@ -51,3 +51,22 @@ func (x *Index) Find(read ReadRange, key uint64) (entry Entry, found bool, err e
 	}
 	return Entry{}, false, err
 }
+
+// VisitEntries calls visit with each entry of a map of mapSize bytes, without its stamp.
+func VisitEntries(read ReadRange, mapSize int64, visit func(Entry)) error {
+	const entriesPerRead = 16 * entriesPerPage
+	index, err := ReadIndex(read, mapSize)
+	if err != nil {
+		return err
+	}
+	for first, l := int64(0), index.layout; first < l.entryCount; first += entriesPerRead {
+		encoded, err := read(l.entries+first*entrySize, min(entriesPerRead, l.entryCount-first)*entrySize)
+		if err != nil {
+			return err
+		}
+		for entry := range slices.Chunk(encoded, entrySize) {
+			visit(decodeEntry(entry))
+		}
+	}
+	return nil
+}

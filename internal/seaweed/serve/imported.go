@@ -55,6 +55,9 @@ type Service struct {
 	volumes sync.Map
 	// appliedDeletes has the result of DeleteRecordedFiles by reserved id.
 	appliedDeletes sync.Map
+	// checkedFiles has the last checkedFiles by reserved id.
+	checkedFiles sync.Map
+	leases       protocol.LeaseObserver
 }
 
 // New returns a service that charges the reads from the old cluster to buffers. The caller closes it.

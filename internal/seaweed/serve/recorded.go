@@ -17,13 +17,24 @@ type appliedDeletes struct {
 	keyCount                  int
 }
 
-// DeleteRecordedFiles returns nil once each file in the published map of source has a tombstone if its delete was recorded before the call.
+// DeleteRecordedFiles returns nil once each file of source has a tombstone if its delete was recorded before the call.
 // Nothing serves such a file, but only a tombstone makes its bytes garbage.
 func (s *Service) DeleteRecordedFiles(ctx context.Context, source uint32) error {
 	response, err := s.lookUpImport(ctx, &protocol.LookupImportRequest{Source: source, IncludesBitmaps: true, ReadsArchives: true})
-	state := response.GetState()
-	if err != nil || state.GetMapFile() == 0 {
+	if state := response.GetState(); err != nil || len(state.GetDeletedKeys()) == 0 && state.GetArchiveCount() == 0 {
 		return err
+	}
+	if err := s.deleteRecordedMappedFiles(ctx, response); err != nil {
+		return err
+	}
+	return s.deleteUnpublishedFiles(ctx, response)
+}
+
+// deleteRecordedMappedFiles is DeleteRecordedFiles for the files in the map of response.
+func (s *Service) deleteRecordedMappedFiles(ctx context.Context, response *protocol.LookupImportResponse) error {
+	state, source := response.State, response.State.Source
+	if state.MapFile == 0 {
+		return nil
 	}
 	target := appliedDeletes{state.Revision / protocol.EpochsPerRecovery, state.MapVersion, state.ArchiveCount, len(state.DeletedKeys)}
 	applied := appliedDeletes{recoveryCount: target.recoveryCount, mapVersion: target.mapVersion}

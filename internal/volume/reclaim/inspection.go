@@ -116,7 +116,8 @@ func (s *Service) inspectStore(ctx context.Context, store *storage.ReplicaStore)
 func (s *Service) applyDeletes(ctx context.Context, open *replica.Replica) error {
 	if state := open.Volume().Import; state != nil && !state.IsArchive {
 		if err := s.imports.DeleteRecordedFiles(ctx, state.Source); err != nil {
-			return fmt.Errorf("apply the recorded deletes of the imported volume %d: %w", state.Source, err)
+			err = fmt.Errorf("apply the recorded deletes of the imported volume %d: %w", state.Source, err)
+			return cmp.Or(s.maintenance.ApplyDeletes(ctx, open), err)
 		}
 	}
 	return s.maintenance.ApplyDeletes(ctx, open)
