@@ -27,6 +27,8 @@ type ClaimingUploader struct {
 	owner      IDOwner
 	prefetcher prefetcher
 	limiter    limiter
+	// deleteLimiter is separate, because uploads also wait for the metadata nodes and the volume servers.
+	deleteLimiter limiter
 }
 
 // NewClaimingUploader is for the packages of this module.
@@ -53,6 +55,11 @@ func (u *ClaimingUploader) Upload(ctx context.Context, content io.Reader, attrib
 // The limit of Upload does not see the owner's latency, so the owner's queue would grow until every call in it timed out.
 func (u *ClaimingUploader) RunLimited(ctx context.Context, write func() error) error {
 	return u.limiter.run(ctx, timeouts.Request, write)
+}
+
+// RunLimitedDelete is RunLimited for a call that waits only for the owner.
+func (u *ClaimingUploader) RunLimitedDelete(ctx context.Context, write func() error) error {
+	return u.deleteLimiter.run(ctx, timeouts.Request, write)
 }
 
 func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) error {

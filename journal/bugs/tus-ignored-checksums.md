@@ -8,7 +8,7 @@
 
 **Fix.** Checksums and conditions get 400. A `HEAD` gets 423 instead of 503.
 
-**Failed attempts.** A file can still join two contents, if a client resumes another client's upload with other bytes. Its `HEAD` and `PATCH` are byte for byte those of a client whose content starts with the stored bytes, and the protocol has no digest of the whole file, so no server can tell them apart. Within one `PATCH`, no other request's bytes are interleaved.
+**Failed attempts.** None. A file can still [join two contents](tus-joined-two-contents.md).
 
 **Tests.** `TestUploads/ignored_headers` and `TestHeadInAnOutageMakesClientsWait` in `test/tus`.
 

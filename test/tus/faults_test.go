@@ -155,7 +155,7 @@ func raceGateways(t *testing.T, gateways ...gatewayClient) string {
 		winner = 1
 	}
 	require.Equal(t, http.StatusNoContent, replies[winner].status, "%s", replies[winner].body)
-	require.Contains(t, []int{http.StatusConflict, 0}, replies[1-winner].status, "%s", replies[1-winner].body) // A refusal can reset the connection.
+	require.Contains(t, []int{http.StatusBadRequest, 0}, replies[1-winner].status, "%s", replies[1-winner].body) // A refusal can reset the connection.
 	fileID := replies[winner].Get(fileIDHeader)
 	require.Equal(t, [2]string{fileID, fileID}, observedIDs)
 	gateways[0].expectContent(fileID, contents[winner])

@@ -1,7 +1,11 @@
 package tus
 
 import (
+	"bufio"
+	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +13,54 @@ import (
 
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
+
+func TestOnlyAResendOfTheStoredBytesMayResume(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	first, second := gatewayClient{t, c.Gateways[0]}, gatewayClient{t, c.Gateways[1]}
+	const size, storedSize = 100_000, 50_000
+	content := generateContent(size)
+	other := slices.Clone(content)
+	other[storedSize-1]++
+
+	target := first.createUpload("", size)
+	checkResends := func() {
+		for _, offset := range []int{0, 10_000} {
+			second.expectPatch(http.StatusConflict, target, offset, content[offset:])
+			second.expectPatch(http.StatusBadRequest, target, offset, other[offset:])
+		}
+		// The status must not reveal single bytes.
+		second.expectPatch(http.StatusConflict, target, storedSize-1, other[storedSize-1:storedSize])
+	}
+	first.expectPatch(http.StatusNoContent, target, 0, content[:storedSize])
+	checkResends()
+	fileID := first.expectPatch(http.StatusNoContent, target, storedSize, content[storedSize:]).Get(fileIDHeader)
+	checkResends()
+	first.expectContent(fileID, content)
+
+	for expectedStatus, overtaken := range map[int][]byte{http.StatusConflict: content, http.StatusBadRequest: other} {
+		target := first.createUpload("", size)
+		connection, err := net.Dial("tcp", second.node.Address)
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = fmt.Fprintf(connection, "PATCH %s HTTP/1.1\r\nHost: a\r\nTus-Resumable: 1.0.0\r\nUpload-Offset: 0\r\n"+
+			"Content-Type: %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n", target, chunkType, size)
+		require.NoError(t, err)
+		reader := bufio.NewReader(connection)
+		expectResponse := func(status int) {
+			response, err := http.ReadResponse(reader, nil)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, status, response.StatusCode)
+		}
+		expectResponse(http.StatusContinue) // The gateway has accepted the offset.
+		first.expectPatch(http.StatusNoContent, target, 0, content[:storedSize])
+		_, err = connection.Write(overtaken)
+		require.NoError(t, err)
+		expectResponse(expectedStatus)
+		first.expectContent(first.expectPatch(http.StatusNoContent, target, storedSize, content[storedSize:]).Get(fileIDHeader), content)
+	}
+}
 
 func TestResumptionWithOtherContentJoinsNoFile(t *testing.T) {
 	t.Parallel()

@@ -121,3 +121,32 @@ func TestOverloadedIndexRefusesOnlyTheExcess(t *testing.T) {
 		require.Less(t, during.maxLatency, 2*time.Second)
 	})
 }
+
+// unavailableFiles saves no file until its outage ends.
+type unavailableFiles struct {
+	*slowIndex
+	outageEnd chan struct{}
+}
+
+func (f unavailableFiles) SaveFile(context.Context, io.Reader) (content.File, error) {
+	<-f.outageEnd
+	return content.File{}, client.ErrUnavailable
+}
+
+func TestPutsThatWaitForVolumeServersFailNoDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		index := &slowIndex{backend: newBackend(t), batches: map[uint64]appliedBatch{}}
+		indexClient, files := indexclient.New(index), unavailableFiles{index, make(chan struct{})}
+		go indexClient.Run(t.Context())
+		g := index.newGatewayWith(objects.Config{Index: indexClient, Files: files, IndexTimeout: client.DefaultRetryTimeout})
+		for range 30 { // The limit adapts to the low rate.
+			g.expectSuccess("PUT", "/photos/empty", "")
+			time.Sleep(time.Second)
+		}
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer close(files.outageEnd)
+		g.startLoad(&requests, 300, 2)
+		g.expectSuccess("DELETE", "/photos/empty", "")
+	})
+}

@@ -122,6 +122,7 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	forwarded := r.WithContext(ctx)
 	e.body, forwarded.Body = blobapi.NewPacedBody(w, r), e
 	h.protocol.ServeHTTP(e, forwarded)
+	h.store.checkRefusedPatch(ctx, e)
 	if location := e.header.Get("Location"); e.status == http.StatusCreated {
 		e.header.Set("Location", adjustLocation(location, r, h.store.PublicAddress))
 	}

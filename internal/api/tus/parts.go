@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // A part in memory is what the death of a gateway makes its client send again. See journal/tus.md.
@@ -22,7 +23,7 @@ const (
 
 // WriteChunk saves source as parts. tusd ends source with io.EOF after any error, so a disconnect saves the rest too.
 // While memory permits, a part is received and saved during the save of the previous one.
-func (u *upload) WriteChunk(_ context.Context, offset int64, source io.Reader) (int64, error) {
+func (u *upload) WriteChunk(ctx context.Context, offset int64, source io.Reader) (int64, error) {
 	unreadSize := int64(u.row.Resumable.Length) - offset
 	if bodySize := u.exchange.request.ContentLength; bodySize >= 0 {
 		unreadSize = min(unreadSize, bodySize)
@@ -48,6 +49,9 @@ func (u *upload) WriteChunk(_ context.Context, offset int64, source io.Reader) (
 		previous, isLast = current, awaited.wait() != nil || reader.isLast
 	}
 	err := previous.wait()
+	if len(u.refusal.files) > 0 {
+		err = cmp.Or(u.checkRefusedParts(ctx, source), err)
+	}
 	return u.exchange.savedSize, u.exchange.recordError(err)
 }
 
@@ -79,12 +83,16 @@ func (u *upload) savePart(part *bufferpool.Content, previous *partSave) error {
 		part.Release()
 		return previous.wait()
 	}
-	file, err := u.store.saveContent(part)
+	file, saveErr := u.store.saveContent(part)
 	part.Release()
-	if err = cmp.Or(previous.wait(), convertClusterError(err)); err == nil {
+	err := cmp.Or(previous.wait(), convertClusterError(saveErr))
+	if err == nil {
 		err = u.appendPart(&schema.Content{FileId: file.ID, Size: uint64(file.Size)})
 	}
-	if err != nil {
+	u.refusal.hasGap = u.refusal.hasGap || saveErr != nil
+	if rpc.CodeOf(err) == rpc.Conflict && !u.refusal.hasGap {
+		u.refusal.files = append(u.refusal.files, file)
+	} else if err != nil {
 		u.store.files.ReleaseFile(file)
 	}
 	return err

@@ -143,6 +143,7 @@ type upload struct {
 	store    *store
 	exchange *exchange
 	row      *schema.Upload
+	refusal  refusal
 }
 
 // GetInfo completes an interrupted copy, because a client takes the full offset for success.

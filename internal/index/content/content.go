@@ -70,6 +70,11 @@ func (s *Store) RunLimited(ctx context.Context, write func() error) error {
 	return s.uploader.RunLimited(ctx, write)
 }
 
+// RunLimitedDelete is RunLimited for a write that saves no file. It has a limit of its own.
+func (s *Store) RunLimitedDelete(ctx context.Context, write func() error) error {
+	return s.uploader.RunLimitedDelete(ctx, write)
+}
+
 // ReleaseFile makes file garbage, unless an operation names it first.
 func (s *Store) ReleaseFile(file File) {
 	if id, err := schema.DecodeFileID(file.ID); err == nil { // Empty content has no id.

@@ -79,15 +79,15 @@ func (s *Store) saveContent(ctx context.Context, body *payload.Reader, nameConte
 		return err
 	}
 	if isComplete && prefix.Size() <= protocol.MaxInlineSize {
-		return s.runLimited(ctx, save)
+		return runLimited(ctx, s.config.Files.RunLimited, save)
 	}
 	return save() // The memory limit admits too few of these to overload the index.
 }
 
 // runLimited counts an answer such as PreconditionFailed as a success, since the limit follows the rate of successes.
-func (s *Store) runLimited(ctx context.Context, write func() error) error {
+func runLimited(ctx context.Context, limit func(context.Context, func() error) error, write func() error) error {
 	var answer error
-	err := s.config.Files.RunLimited(ctx, func() error {
+	err := limit(ctx, func() error {
 		answer = write()
 		if _, isAnswer := errors.AsType[*s3error.Error](answer); isAnswer {
 			return nil
@@ -168,7 +168,7 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 		if err := s.recordEvents(ctx, events...); err != nil {
 			return err
 		}
-		return s.store.runLimited(ctx, func() (err error) {
+		return runLimited(ctx, s.store.config.Files.RunLimitedDelete, func() (err error) {
 			pending, err = s.applyDeletions(ctx, bucket.Id, pending)
 			return err
 		})

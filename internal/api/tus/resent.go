@@ -1,0 +1,132 @@
+package tus
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/index/content"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// comparedBlockSize is the unit of a comparison. Only whole, aligned blocks are compared, because the holder of
+// an upload's URL could otherwise read a private file by guessing one byte at a time.
+const comparedBlockSize = 4 << 10
+
+// errOtherContent replaces a 409, after which a client would resume, and take the joined file for its own.
+var errOtherContent = rpc.Errorf(rpc.InvalidArgument, "the upload already has other bytes at the offsets of this request: create a new upload for this content")
+
+// checkRefusedPatch compares the body of a request that tusd has refused for its Upload-Offset.
+func (s *store) checkRefusedPatch(ctx context.Context, e *exchange) {
+	if e.status != http.StatusConflict || e.storeErr != nil || e.upload == nil {
+		return
+	}
+	offset, err := strconv.ParseInt(e.request.Header.Get("Upload-Offset"), 10, 64)
+	if err == nil && offset < int64(e.upload.Offset) && s.hasOtherContent(ctx, e.upload.Id, offset, e.body) {
+		e.storeErr = errOtherContent
+	}
+}
+
+// refusal has the parts of a request from the first one that another request has overtaken.
+type refusal struct {
+	files []content.File
+	// hasGap is set if the part after files was not saved.
+	hasGap bool
+}
+
+// checkRefusedParts compares and releases the refused parts. rest is the body after them.
+func (u *upload) checkRefusedParts(ctx context.Context, rest io.Reader) error {
+	var readers []io.Reader
+	for _, file := range u.refusal.files {
+		defer u.store.files.ReleaseFile(file)
+	}
+	for _, file := range u.refusal.files {
+		reader, err := u.store.files.OpenRange(ctx, file.ID, 0, file.Size)
+		if err != nil {
+			u.refusal.hasGap = true
+			break
+		}
+		defer reader.Close()
+		readers = append(readers, reader)
+	}
+	if !u.refusal.hasGap {
+		readers = append(readers, rest)
+	}
+	if u.store.hasOtherContent(ctx, u.row.Id, int64(u.row.Offset), io.MultiReader(readers...)) {
+		return errOtherContent
+	}
+	return nil
+}
+
+// hasOtherContent reports whether sent, which starts at offset, is known to differ from the stored bytes.
+func (s *store) hasOtherContent(ctx context.Context, id []byte, offset int64, sent io.Reader) bool {
+	if s.Buffers.Reserve(bufferpool.SegmentSize, bufferpool.ShareStream) != nil {
+		return false
+	}
+	defer s.Buffers.Unreserve(bufferpool.SegmentSize)
+	c := &comparison{sent: sent, offset: (offset + comparedBlockSize - 1) / comparedBlockSize * comparedBlockSize}
+	if _, err := io.CopyN(io.Discard, sent, c.offset-offset); err != nil {
+		return false
+	}
+	for range 2 { // The parts disappear when the upload is finished.
+		row, err := s.readUpload(ctx, id)
+		if err != nil || int64(row.Offset)-c.offset < min(c.offset+1, comparedBlockSize) {
+			return false
+		}
+		stored, err := s.openStoredBytes(ctx, row, c.offset)
+		if err != nil {
+			continue
+		}
+		isDifferent, err := c.compareBlocks(stored, int64(row.Offset))
+		if _ = stored.Close(); err == nil {
+			return isDifferent
+		}
+	}
+	return false
+}
+
+func (s *store) openStoredBytes(ctx context.Context, row *schema.Upload, offset int64) (io.ReadCloser, error) {
+	length := int64(row.Offset) - offset
+	if row.Phase != schema.Upload_FINISHED {
+		return s.parts.OpenParts(ctx, &schema.UploadRef{Id: row.Id}, objects.Range{Offset: offset, Length: length})
+	}
+	id, err := schema.DecodeFileID(row.FinishedFileId)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.Client.GetRangeAsOwner(ctx, id.String(), offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// comparison is the unread rest of a request's body.
+type comparison struct {
+	sent   io.Reader
+	offset int64
+}
+
+// compareBlocks ends at endOffset, or with the body. After an error of stored, it can continue with another reader.
+func (c *comparison) compareBlocks(stored io.Reader, endOffset int64) (isDifferent bool, _ error) {
+	var storedBlock, sentBlock [comparedBlockSize]byte
+	for c.offset < endOffset {
+		size := min(comparedBlockSize, endOffset-c.offset)
+		if _, err := io.ReadFull(stored, storedBlock[:size]); err != nil {
+			return false, err
+		}
+		if count, _ := io.ReadFull(c.sent, sentBlock[:size]); int64(count) < size {
+			break
+		}
+		if !bytes.Equal(storedBlock[:size], sentBlock[:size]) {
+			return true, nil
+		}
+		c.offset += size
+	}
+	return false, nil
+}

@@ -1,0 +1,25 @@
+# A tus file joined two contents
+
+**Found by** a model's reading of the manual, which stated it as a limit.
+
+**Symptom.** Two clients sent different content to one upload URL. The loser got 409, resumed at the winner's offset, and was told of a file that started with the winner's bytes.
+
+**Cause.** The gateway discarded the bytes of a request with an old offset, or of one that was overtaken, although they showed the difference. Clients resume after every 409.
+
+**Fix.** Before it answers 409, the gateway compares those bytes with the parts or the finished file. If they differ, it answers 400, after which clients stop. The upload does not change, so the winner finishes it.
+It compares only whole, aligned blocks of 4 KiB, a shorter last block together with the one before it, or the whole stored content. Otherwise the status would let the holder of the URL read a private file byte by byte.
+
+**Rejected.** To terminate the upload would discard the winner's acknowledged bytes, and the protocol forbids a change by a request with a wrong offset.
+
+**What remains.** The upload has the bytes `aaaa`. In one execution its client, with the content `aaaabbbb`, resumes. In the other, a client with `bbbbbbbb` uses its URL.
+Both send `HEAD`, and then `PATCH` with `Upload-Offset: 4` and `bbbb`, possibly from a new address. The first must get the file `aaaabbbb`, and the second must not. The protocol has no digest of the whole file, and `Upload-Checksum` covers only one request.
+A resend also gets 409 if it covers no whole block, if the stored bytes cannot be read, or if the gateway is at its `memory-limit`.
+
+**Test.** `TestOnlyAResendOfTheStoredBytesMayResume` in `test/tus`.
+
+**Cost.** A request with an old offset is read, and so are the stored bytes that it overlaps, before its 409. Not measured. The protocol prescribes 409 for every wrong offset.
+
+## Revoked tokens
+
+An upload's URL outlasts the revocation of the token that created it, as an assign's upload token does. That breaks no [guarantee](../../docs/guarantees.md), so it is unchanged.
+The URL permits one file, whose length, collection and ttl were authorized before the revocation. It returns no content, and deletes no saved file.
