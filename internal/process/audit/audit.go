@@ -3,6 +3,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,10 +23,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// maxPendingBytes bounds the records that wait for a blocked output.
+// maxPendingBytes bounds the records that wait for a blocked or failing output. Further requests are refused.
 const maxPendingBytes = 16 << 20
 
-var errQueueFull = fmt.Errorf("%d bytes of records are waiting", maxPendingBytes)
+const flushTimeout = 2 * time.Second
+
+var errQueueFull = fmt.Errorf("%d bytes of records are waiting for the output", maxPendingBytes)
 
 // Event is what a caller has been authorized to do. Only Action is required.
 type Event struct {
@@ -54,15 +57,18 @@ type batch struct {
 
 // Log is safe for concurrent use. A nil Log records nothing.
 type Log struct {
-	write func([]byte) error
+	// write returns the size of the lines that it keeps for its next call.
+	write func([]byte) (backlogSize int, err error)
 	// isRequired makes Record fail with its output.
-	isRequired   bool
+	isRequired bool
+	// backlogSize is part of pendingBytes. Only writeBatch uses it.
+	backlogSize  int
 	batches      async.Coalescer[batch]
 	pendingBytes atomic.Int64
 	failureCount prometheus.Counter
 }
 
-func newLog(write func([]byte) error, registerer prometheus.Registerer) *Log {
+func newLog(write func([]byte) (int, error), registerer prometheus.Registerer) *Log {
 	l := &Log{write: write, failureCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "smalti_audit_log_failures_total", Help: "Deletes and admin commands whose audit records could not be written.",
 	})}
@@ -70,7 +76,7 @@ func newLog(write func([]byte) error, registerer prometheus.Registerer) *Log {
 	return l
 }
 
-// NewStreamLog returns a log whose callers wait for output, but continue if it is blocked or closed.
+// NewStreamLog returns a log whose callers wait for output, but continue if it is blocked or closed, while their records fit in memory.
 func NewStreamLog(output io.Writer, registerer prometheus.Registerer) *Log {
 	return newLog((&streamWriter{output: output}).writeLines, registerer)
 }
@@ -81,27 +87,20 @@ type streamWriter struct {
 	backlog []byte
 }
 
-func (w *streamWriter) writeLines(lines []byte) error {
-	if len(w.backlog) >= maxPendingBytes {
-		if err := w.writeBacklog(); err != nil {
-			return err
-		}
+func (w *streamWriter) writeLines(lines []byte) (backlogSize int, _ error) {
+	if w.backlog = append(w.backlog, lines...); len(w.backlog) == 0 {
+		return 0, nil
 	}
-	w.backlog = append(w.backlog, lines...)
-	return w.writeBacklog()
-}
-
-func (w *streamWriter) writeBacklog() error {
 	writtenCount, err := w.output.Write(w.backlog)
 	if err == nil {
 		w.backlog = nil
-		return nil
+		return 0, nil
 	}
 	// The output may end inside a line, so the next write starts with a newline and repeats that line.
 	if w.backlog = w.backlog[bytes.LastIndexByte(w.backlog[:writtenCount], '\n')+1:]; !bytes.HasPrefix(w.backlog, []byte{'\n'}) {
 		w.backlog = append([]byte{'\n'}, w.backlog...)
 	}
-	return err
+	return len(w.backlog), err
 }
 
 // appendToFile syncs lines, and the directory entry of a new file. It first ends a line that a failed write has left incomplete.
@@ -134,9 +133,9 @@ func appendToFile(path string, lines []byte) (err error) {
 // OpenFileLog returns a log whose callers fail unless their records are synced. It opens path
 // for each batch, so a rotation only renames the file. Only its owner can read the file, because it has file ids.
 func OpenFileLog(path string, registerer prometheus.Registerer) (*Log, error) {
-	l := newLog(func(lines []byte) error { return appendToFile(path, lines) }, registerer)
+	l := newLog(func(lines []byte) (int, error) { return 0, appendToFile(path, lines) }, registerer)
 	l.isRequired = true
-	if err := l.write(nil); err != nil {
+	if _, err := l.write(nil); err != nil {
 		return nil, fmt.Errorf("--audit-log: %w", err)
 	}
 	return l, nil
@@ -157,8 +156,30 @@ func (l *Log) Record(ctx context.Context, events ...Event) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if _, err := async.Await(ctx, func(done func(struct{}, error)) { l.queueRecords(caller, events, done) }); err != nil && l.isRequired {
-		return rpc.Errorf(rpc.Unavailable, "write the audit log: %v", err)
+	var queueErr error
+	_, writeErr := async.Await(ctx, func(done func(struct{}, error)) {
+		if queueErr = l.queueRecords(caller, events, done); queueErr != nil {
+			done(struct{}{}, queueErr)
+		}
+	})
+	if queueErr != nil || writeErr != nil && l.isRequired {
+		return rpc.Errorf(rpc.Unavailable, "write the audit log: %v", cmp.Or(queueErr, writeErr))
+	}
+	return nil
+}
+
+// Flush writes the records that still wait, before the process exits.
+func (l *Log) Flush() error {
+	if l == nil || l.pendingBytes.Load() == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	_, err := async.Await(ctx, func(done func(struct{}, error)) {
+		l.batches.Join(func(next *batch) { next.callbacks = append(next.callbacks, done) })
+	})
+	if err != nil {
+		return fmt.Errorf("write the last records of the audit log: %w", err)
 	}
 	return nil
 }
@@ -166,24 +187,26 @@ func (l *Log) Record(ctx context.Context, events ...Event) error {
 // RecordSystemEvents does not block, and reports a failure only in the metric, so that files expire on time.
 func (l *Log) RecordSystemEvents(events ...Event) {
 	if l != nil && len(events) > 0 {
-		l.queueRecords(rpc.Caller{Name: rpc.SystemCaller}, events, func(struct{}, error) {})
+		_ = l.queueRecords(rpc.Caller{Name: rpc.SystemCaller}, events, func(struct{}, error) {})
 	}
 }
 
-func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}, error)) {
+// queueRecords calls done only if it succeeds.
+func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}, error)) error {
 	lines, err := encodeRecords(caller, events)
 	if err == nil && l.pendingBytes.Load() >= maxPendingBytes {
 		err = errQueueFull
+		l.batches.Join(func(*batch) {}) // It writes the backlog, if the output works again.
 	}
 	if err != nil {
 		l.failureCount.Inc()
-		done(struct{}{}, err)
-		return
+		return err
 	}
 	l.pendingBytes.Add(int64(len(lines)))
 	l.batches.Join(func(next *batch) {
 		next.lines, next.callbacks = append(next.lines, lines...), append(next.callbacks, done)
 	})
+	return nil
 }
 
 func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {
@@ -199,8 +222,9 @@ func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {
 }
 
 func (l *Log) writeBatch(b *batch) {
-	err := l.write(b.lines)
-	l.pendingBytes.Add(-int64(len(b.lines)))
+	backlogSize, err := l.write(b.lines)
+	l.pendingBytes.Add(int64(backlogSize - l.backlogSize - len(b.lines)))
+	l.backlogSize = backlogSize
 	if err != nil {
 		l.failureCount.Add(float64(len(b.callbacks)))
 	}

@@ -36,9 +36,10 @@ func TestBlockedStreamBoundsDelayAndMemory(t *testing.T) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
 		log, event := NewStreamLog(writer, prometheus.NewRegistry()), Event{Action: "DeleteObject", Key: strings.Repeat("k", 1<<20)}
-		for range 2 * maxPendingBytes / len(event.Key) {
+		for index := range 2 * maxPendingBytes / len(event.Key) {
 			startTime := time.Now()
-			require.NoError(t, log.Record(context.Background(), event))
+			err := log.Record(context.Background(), event)
+			require.Equal(t, index < maxPendingBytes/len(event.Key), err == nil, "record %d has the error %v", index, err)
 			require.LessOrEqual(t, time.Since(startTime), timeouts.Ping)
 		}
 		require.Less(t, log.pendingBytes.Load(), int64(maxPendingBytes+2*len(event.Key)))

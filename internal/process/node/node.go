@@ -65,7 +65,7 @@ func (n *Node) NewSuccessor() *Node {
 }
 
 // Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
-func (n *Node) Run(ctx context.Context) error {
+func (n *Node) Run(ctx context.Context) (runErr error) {
 	credentialSum := n.Config.hashCredentials()
 	if err := n.credentials.load(n.Config); err != nil {
 		if !n.isRestart {
@@ -96,6 +96,11 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err := auditLog.Flush(); runErr == nil {
+			runErr = err
+		}
+	}()
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
 		Zone:          n.Config.Zone,
