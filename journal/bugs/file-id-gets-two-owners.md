@@ -8,8 +8,8 @@
 
 **Fix.** From cluster version 5 on, a bitmap marks each key from its claim, or its load from a backup, until its file is deleted. A claim of a marked key fails, so nothing is uploaded to it.
 
-**Still possible.** Ids that were claimed before the finalize have no bit. That needs an undetected restore of the metadata to a time before their assignment.
+After the finalize, one node reads all rows once, and marks the earlier files.
 
-**Tests.** `TestReleaseOfAReissuedIDKeepsTheFileOfItsFirstOwner`, `TestFileIDHasOneOwnerUntilItsFileIsDeleted`, `TestLoadedFileCannotBeClaimed`.
+**Tests.** `TestReleaseOfAReissuedIDKeepsTheFileOfItsFirstOwner`, `TestIDFromBeforeTheFinalizeGetsNoSecondOwner`, `TestFileIDHasOneOwnerUntilItsFileIsDeleted`, `TestLoadedFileCannotBeClaimed`.
 
 **Cost.** A row of up to 128 bytes for 1,024 keys, which each claim and each removal of garbage rewrites. Time was not measured.

@@ -80,6 +80,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		group.Go(func() error { return r.confirmHistory(ctx) })
 		group.Go(func() error { return r.reportPeriodically(ctx) })
 		group.Go(func() error { return r.raiseVersion(ctx) })
+		group.Go(func() error { return r.markEarlierFiles(ctx) })
 		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })
 		group.Go(func() error { return r.applyLifecycleRules(ctx) })
 		if n.config.Archive != nil {

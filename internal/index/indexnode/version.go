@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -32,4 +33,22 @@ func (r *replica) raiseVersion(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// markEarlierFiles commits names.PlanOwnedKeys once, after the raise of the version.
+func (r *replica) markEarlierFiles(ctx context.Context) error {
+	var commands []*schema.Command
+	return r.repeatMaintenance(ctx, func(ctx context.Context, state *schema.State) (err error) {
+		if !computeWorkShare(state, r.node.config.NodeIndex).includes(0) {
+			commands = nil
+			return nil
+		}
+		if len(commands) == 0 {
+			commands, err = pebblestore.Read(r.store, func(reader names.Reader) ([]*schema.Command, error) { return names.PlanOwnedKeys(reader, ctx.Err) })
+		}
+		for len(commands) > 0 && r.commitMaintenance(ctx, commands[0]) {
+			commands = commands[1:]
+		}
+		return err
+	})
 }

@@ -91,6 +91,8 @@ func (t *transaction) applyCommand(command *schema.Command) *schema.Result {
 		t.applyLifecycle(kind.ApplyLifecycle)
 	case *schema.Command_RemoveGarbage:
 		t.removeGarbage(kind.RemoveGarbage)
+	case *schema.Command_MarkOwnedKeys:
+		t.markOwnedKeys(kind.MarkOwnedKeys)
 	case *schema.Command_RecordRestore:
 		t.state.LastAbandonedId, t.state.Holds = t.state.LastId, nil
 		t.state.LastId += restoreIDGap

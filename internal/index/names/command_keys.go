@@ -25,6 +25,10 @@ func AppendReadKeys(keys [][]byte, command *schema.Command) [][]byte {
 	case *schema.Command_CollectLease:
 		set.addKeys(makeLeaseKey(kind.CollectLease.LeaseId))
 		set.addClaims(kind.CollectLease.LeaseId, kind.CollectLease.FileIds...)
+	case *schema.Command_MarkOwnedKeys:
+		for _, keys := range kind.MarkOwnedKeys.Ranges {
+			set.addKeys(makeNumberedKey(ownedKeyTable, keys.RowNumber, ""))
+		}
 	case *schema.Command_RemoveGarbage:
 		for _, entry := range kind.RemoveGarbage.Entries {
 			set.addOwnedBit(entry.FileId)
@@ -73,7 +77,7 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 		}
 	case *schema.Operation_LoadRows:
 		for _, row := range kind.LoadRows.Rows {
-			s.addOwnedBit(findLoadedFileID(row))
+			s.addOwnedBit(findOwnedFileID(row.GetKey(), row.GetValue()))
 			if len(row.GetKey()) > 0 && row.Key[0] == bucketConfigTable {
 				s.addKeys(row.Key)
 			}

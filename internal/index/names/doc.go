@@ -20,6 +20,7 @@
 //	f  hash of a name modulo 65536, 8              Fence, from cluster version 5 on
 //	g  due time 8, file id 17                      empty: the garbage queue
 //	k  volume 4, file key / 1024, 4                a big-endian integer with a bit for each owned key, from cluster version 5 on
+//	k  ff 8                                        01: the files from before that version have their bits
 //	l  lease id 8                                  Lease
 //	m  lease id 8, batch number 8                  Result
 //	n  bucket id 8, name, 00 00, upload id 24      empty: an open multipart upload; 00 in the name is 00 ff

@@ -176,7 +176,7 @@ func (t *transaction) loadRows(operation *schema.LoadRows) schema.Status {
 			t.loadConfigLists(row)
 		} else {
 			t.writeValue(bytes.Clone(row.Key), append([]byte{}, row.Value...))
-			t.setOwnedBit(findLoadedFileID(row), 1)
+			t.setOwnedBit(findOwnedFileID(row.Key, row.Value), 1)
 		}
 	}
 	state.IsLoading = !operation.IsLast

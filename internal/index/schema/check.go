@@ -71,6 +71,10 @@ func (c *Command) Check() error {
 	case *Command_ApplyLifecycle:
 		return cmp.Or(checkList("upload_ids", c.GetApplyLifecycle().UploadIds, checkUploadID),
 			checkList("objects", c.GetApplyLifecycle().Objects, func(o *ObjectVersion) error { return checkName(o.Name) }))
+	case *Command_MarkOwnedKeys:
+		return checkList("ranges", c.GetMarkOwnedKeys().Ranges, func(keys *OwnedKeys) error {
+			return checkRange("the size of bits", len(keys.GetBits()), 1, KeysPerOwnedRow/8)
+		})
 	case *Command_RemoveGarbage:
 		return checkList("entries", c.GetRemoveGarbage().Entries, func(g *Garbage) error { return checkFileID(g.FileId) })
 	}

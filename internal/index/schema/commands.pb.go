@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_ApplyLifecycle
 	//	*Command_RemoveGarbage
 	//	*Command_RecordRestore
+	//	*Command_MarkOwnedKeys
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +189,15 @@ func (x *Command) GetRecordRestore() *RecordRestore {
 	return nil
 }
 
+func (x *Command) GetMarkOwnedKeys() *MarkOwnedKeys {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MarkOwnedKeys); ok {
+			return x.MarkOwnedKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -235,6 +245,10 @@ type Command_RecordRestore struct {
 	RecordRestore *RecordRestore `protobuf:"bytes,11,opt,name=record_restore,json=recordRestore,proto3,oneof"`
 }
 
+type Command_MarkOwnedKeys struct {
+	MarkOwnedKeys *MarkOwnedKeys `protobuf:"bytes,12,opt,name=mark_owned_keys,json=markOwnedKeys,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_OpenLease) isCommand_Kind() {}
@@ -254,6 +268,8 @@ func (*Command_ApplyLifecycle) isCommand_Kind() {}
 func (*Command_RemoveGarbage) isCommand_Kind() {}
 
 func (*Command_RecordRestore) isCommand_Kind() {}
+
+func (*Command_MarkOwnedKeys) isCommand_Kind() {}
 
 // OpenLease creates a lease. A duplicate creates another one, which expires unused.
 type OpenLease struct {
@@ -847,6 +863,104 @@ func (x *Garbage) GetFileId() []byte {
 	return nil
 }
 
+// MarkOwnedKeys, from cluster version 5 on, sets the bits of files that were claimed before that version.
+type MarkOwnedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*OwnedKeys           `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkOwnedKeys) Reset() {
+	*x = MarkOwnedKeys{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkOwnedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkOwnedKeys) ProtoMessage() {}
+
+func (x *MarkOwnedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkOwnedKeys.ProtoReflect.Descriptor instead.
+func (*MarkOwnedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MarkOwnedKeys) GetRanges() []*OwnedKeys {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// OwnedKeys has a row of package names: its number, and the bits to set.
+type OwnedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RowNumber     uint64                 `protobuf:"varint,1,opt,name=row_number,json=rowNumber,proto3" json:"row_number,omitempty"`
+	Bits          []byte                 `protobuf:"bytes,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnedKeys) Reset() {
+	*x = OwnedKeys{}
+	mi := &file_internal_index_schema_commands_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnedKeys) ProtoMessage() {}
+
+func (x *OwnedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_commands_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnedKeys.ProtoReflect.Descriptor instead.
+func (*OwnedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OwnedKeys) GetRowNumber() uint64 {
+	if x != nil {
+		return x.RowNumber
+	}
+	return 0
+}
+
+func (x *OwnedKeys) GetBits() []byte {
+	if x != nil {
+		return x.Bits
+	}
+	return nil
+}
+
 // RecordRestore is the first command after a restore that may have lost commands. It abandons all
 // leases, holds and open uploads. Their files are not deleted, since a lost command may have
 // acknowledged them.
@@ -858,7 +972,7 @@ type RecordRestore struct {
 
 func (x *RecordRestore) Reset() {
 	*x = RecordRestore{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[12]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +984,7 @@ func (x *RecordRestore) String() string {
 func (*RecordRestore) ProtoMessage() {}
 
 func (x *RecordRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[12]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +997,7 @@ func (x *RecordRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestore.ProtoReflect.Descriptor instead.
 func (*RecordRestore) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{14}
 }
 
 // Operation is atomic. With a status other than OK it changes nothing: its file stays claimed.
@@ -923,7 +1037,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[13]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1049,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[13]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1062,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operation) GetCredential() *Credential {
@@ -1310,7 +1424,7 @@ type WriteGuard struct {
 
 func (x *WriteGuard) Reset() {
 	*x = WriteGuard{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1436,7 @@ func (x *WriteGuard) String() string {
 func (*WriteGuard) ProtoMessage() {}
 
 func (x *WriteGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[14]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1449,7 @@ func (x *WriteGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteGuard.ProtoReflect.Descriptor instead.
 func (*WriteGuard) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteGuard) GetBaseSequence() uint64 {
@@ -1378,7 +1492,7 @@ type ClaimFiles struct {
 
 func (x *ClaimFiles) Reset() {
 	*x = ClaimFiles{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1504,7 @@ func (x *ClaimFiles) String() string {
 func (*ClaimFiles) ProtoMessage() {}
 
 func (x *ClaimFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[15]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1517,7 @@ func (x *ClaimFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFiles.ProtoReflect.Descriptor instead.
 func (*ClaimFiles) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimFiles) GetFileIds() [][]byte {
@@ -1423,7 +1537,7 @@ type ReleaseFiles struct {
 
 func (x *ReleaseFiles) Reset() {
 	*x = ReleaseFiles{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1549,7 @@ func (x *ReleaseFiles) String() string {
 func (*ReleaseFiles) ProtoMessage() {}
 
 func (x *ReleaseFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[16]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1562,7 @@ func (x *ReleaseFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseFiles.ProtoReflect.Descriptor instead.
 func (*ReleaseFiles) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseFiles) GetFileIds() [][]byte {
@@ -1473,7 +1587,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1599,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[17]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1612,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Condition) GetIfMatch() string {
@@ -1550,7 +1664,7 @@ type PutObject struct {
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1676,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[18]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1689,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutObject) GetBucketId() uint64 {
@@ -1640,7 +1754,7 @@ type UpdateObject struct {
 
 func (x *UpdateObject) Reset() {
 	*x = UpdateObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1766,7 @@ func (x *UpdateObject) String() string {
 func (*UpdateObject) ProtoMessage() {}
 
 func (x *UpdateObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[19]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1779,7 @@ func (x *UpdateObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObject.ProtoReflect.Descriptor instead.
 func (*UpdateObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateObject) GetBucketId() uint64 {
@@ -1736,7 +1850,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1862,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[20]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1875,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteObject) GetBucketId() uint64 {
@@ -1800,7 +1914,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1926,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[21]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1939,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateUpload) GetNonce() []byte {
@@ -1867,7 +1981,7 @@ type TokenUse struct {
 
 func (x *TokenUse) Reset() {
 	*x = TokenUse{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1993,7 @@ func (x *TokenUse) String() string {
 func (*TokenUse) ProtoMessage() {}
 
 func (x *TokenUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[22]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2006,7 @@ func (x *TokenUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
 func (*TokenUse) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TokenUse) GetTokenId() uint64 {
@@ -1921,7 +2035,7 @@ type UploadRef struct {
 
 func (x *UploadRef) Reset() {
 	*x = UploadRef{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2047,7 @@ func (x *UploadRef) String() string {
 func (*UploadRef) ProtoMessage() {}
 
 func (x *UploadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[23]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2060,7 @@ func (x *UploadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRef.ProtoReflect.Descriptor instead.
 func (*UploadRef) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UploadRef) GetId() []byte {
@@ -1982,7 +2096,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2108,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[24]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2121,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutPart) GetUpload() *UploadRef {
@@ -2049,7 +2163,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2175,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[25]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2188,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteUpload) GetUpload() *UploadRef {
@@ -2122,7 +2236,7 @@ type ListedPart struct {
 
 func (x *ListedPart) Reset() {
 	*x = ListedPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2248,7 @@ func (x *ListedPart) String() string {
 func (*ListedPart) ProtoMessage() {}
 
 func (x *ListedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[26]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2261,7 @@ func (x *ListedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedPart.ProtoReflect.Descriptor instead.
 func (*ListedPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListedPart) GetNumber() uint32 {
@@ -2174,7 +2288,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2300,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[27]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2313,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AbortUpload) GetUpload() *UploadRef {
@@ -2221,7 +2335,7 @@ type AppendPart struct {
 
 func (x *AppendPart) Reset() {
 	*x = AppendPart{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2347,7 @@ func (x *AppendPart) String() string {
 func (*AppendPart) ProtoMessage() {}
 
 func (x *AppendPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[28]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2360,7 @@ func (x *AppendPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendPart.ProtoReflect.Descriptor instead.
 func (*AppendPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AppendPart) GetUploadId() []byte {
@@ -2282,7 +2396,7 @@ type FinishUpload struct {
 
 func (x *FinishUpload) Reset() {
 	*x = FinishUpload{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2408,7 @@ func (x *FinishUpload) String() string {
 func (*FinishUpload) ProtoMessage() {}
 
 func (x *FinishUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[29]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2421,7 @@ func (x *FinishUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpload.ProtoReflect.Descriptor instead.
 func (*FinishUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinishUpload) GetUploadId() []byte {
@@ -2334,7 +2448,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2460,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[30]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2473,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateBucket) GetName() string {
@@ -2391,7 +2505,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2517,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[31]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2530,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfigureBucket) GetBucketId() uint64 {
@@ -2471,7 +2585,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2597,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[32]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2610,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeleteBucket) GetBucketId() uint64 {
@@ -2515,7 +2629,7 @@ type DeleteAccessKey struct {
 
 func (x *DeleteAccessKey) Reset() {
 	*x = DeleteAccessKey{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2641,7 @@ func (x *DeleteAccessKey) String() string {
 func (*DeleteAccessKey) ProtoMessage() {}
 
 func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[33]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2654,7 @@ func (x *DeleteAccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAccessKey.ProtoReflect.Descriptor instead.
 func (*DeleteAccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeleteAccessKey) GetId() string {
@@ -2560,7 +2674,7 @@ type AcquireHold struct {
 
 func (x *AcquireHold) Reset() {
 	*x = AcquireHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2686,7 @@ func (x *AcquireHold) String() string {
 func (*AcquireHold) ProtoMessage() {}
 
 func (x *AcquireHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[34]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2699,7 @@ func (x *AcquireHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireHold.ProtoReflect.Descriptor instead.
 func (*AcquireHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcquireHold) GetDurationMs() int64 {
@@ -2606,7 +2720,7 @@ type RenewHold struct {
 
 func (x *RenewHold) Reset() {
 	*x = RenewHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2732,7 @@ func (x *RenewHold) String() string {
 func (*RenewHold) ProtoMessage() {}
 
 func (x *RenewHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[35]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2745,7 @@ func (x *RenewHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewHold.ProtoReflect.Descriptor instead.
 func (*RenewHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RenewHold) GetId() uint64 {
@@ -2657,7 +2771,7 @@ type ReleaseHold struct {
 
 func (x *ReleaseHold) Reset() {
 	*x = ReleaseHold{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2783,7 @@ func (x *ReleaseHold) String() string {
 func (*ReleaseHold) ProtoMessage() {}
 
 func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[36]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2796,7 @@ func (x *ReleaseHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHold.ProtoReflect.Descriptor instead.
 func (*ReleaseHold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReleaseHold) GetId() uint64 {
@@ -2708,7 +2822,7 @@ type LoadRows struct {
 
 func (x *LoadRows) Reset() {
 	*x = LoadRows{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2834,7 @@ func (x *LoadRows) String() string {
 func (*LoadRows) ProtoMessage() {}
 
 func (x *LoadRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[37]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2847,7 @@ func (x *LoadRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRows.ProtoReflect.Descriptor instead.
 func (*LoadRows) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LoadRows) GetLoadId() uint64 {
@@ -2775,7 +2889,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2901,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_commands_proto_msgTypes[38]
+	mi := &file_internal_index_schema_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2914,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_index_schema_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2821,7 +2935,7 @@ var File_internal_index_schema_commands_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/schema/commands.proto\x12\fsmalti.index\x1a internal/index/schema/rows.proto\x1a\"internal/log/history/history.proto\"\x88\x06\n" +
+	"$internal/index/schema/commands.proto\x12\fsmalti.index\x1a internal/index/schema/rows.proto\x1a\"internal/log/history/history.proto\"\xcf\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\x12witnessed_position\x18< \x01(\v2\x18.smalti.history.PositionR\x11witnessedPosition\x12+\n" +
@@ -2838,7 +2952,8 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\x0fapply_lifecycle\x18\t \x01(\v2\x1c.smalti.index.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12D\n" +
 	"\x0eremove_garbage\x18\n" +
 	" \x01(\v2\x1b.smalti.index.RemoveGarbageH\x00R\rremoveGarbage\x12D\n" +
-	"\x0erecord_restore\x18\v \x01(\v2\x1b.smalti.index.RecordRestoreH\x00R\rrecordRestoreB\x06\n" +
+	"\x0erecord_restore\x18\v \x01(\v2\x1b.smalti.index.RecordRestoreH\x00R\rrecordRestore\x12E\n" +
+	"\x0fmark_owned_keys\x18\f \x01(\v2\x1b.smalti.index.MarkOwnedKeysH\x00R\rmarkOwnedKeysB\x06\n" +
 	"\x04kind\"!\n" +
 	"\tOpenLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"=\n" +
@@ -2881,7 +2996,13 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.smalti.index.GarbageR\aentries\"B\n" +
 	"\aGarbage\x12\x1e\n" +
 	"\vdue_time_ms\x18\x01 \x01(\x03R\tdueTimeMs\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\x0f\n" +
+	"\afile_id\x18\x02 \x01(\fR\x06fileId\"@\n" +
+	"\rMarkOwnedKeys\x12/\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.smalti.index.OwnedKeysR\x06ranges\">\n" +
+	"\tOwnedKeys\x12\x1d\n" +
+	"\n" +
+	"row_number\x18\x01 \x01(\x04R\trowNumber\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\fR\x04bits\"\x0f\n" +
 	"\rRecordRestore\"\xd7\v\n" +
 	"\tOperation\x128\n" +
 	"\n" +
@@ -3037,7 +3158,7 @@ func file_internal_index_schema_commands_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_commands_proto_rawDescData
 }
 
-var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_index_schema_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*Command)(nil),          // 0: smalti.index.Command
 	(*OpenLease)(nil),        // 1: smalti.index.OpenLease
@@ -3051,49 +3172,51 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*ObjectVersion)(nil),    // 9: smalti.index.ObjectVersion
 	(*RemoveGarbage)(nil),    // 10: smalti.index.RemoveGarbage
 	(*Garbage)(nil),          // 11: smalti.index.Garbage
-	(*RecordRestore)(nil),    // 12: smalti.index.RecordRestore
-	(*Operation)(nil),        // 13: smalti.index.Operation
-	(*WriteGuard)(nil),       // 14: smalti.index.WriteGuard
-	(*ClaimFiles)(nil),       // 15: smalti.index.ClaimFiles
-	(*ReleaseFiles)(nil),     // 16: smalti.index.ReleaseFiles
-	(*Condition)(nil),        // 17: smalti.index.Condition
-	(*PutObject)(nil),        // 18: smalti.index.PutObject
-	(*UpdateObject)(nil),     // 19: smalti.index.UpdateObject
-	(*DeleteObject)(nil),     // 20: smalti.index.DeleteObject
-	(*CreateUpload)(nil),     // 21: smalti.index.CreateUpload
-	(*TokenUse)(nil),         // 22: smalti.index.TokenUse
-	(*UploadRef)(nil),        // 23: smalti.index.UploadRef
-	(*PutPart)(nil),          // 24: smalti.index.PutPart
-	(*CompleteUpload)(nil),   // 25: smalti.index.CompleteUpload
-	(*ListedPart)(nil),       // 26: smalti.index.ListedPart
-	(*AbortUpload)(nil),      // 27: smalti.index.AbortUpload
-	(*AppendPart)(nil),       // 28: smalti.index.AppendPart
-	(*FinishUpload)(nil),     // 29: smalti.index.FinishUpload
-	(*CreateBucket)(nil),     // 30: smalti.index.CreateBucket
-	(*ConfigureBucket)(nil),  // 31: smalti.index.ConfigureBucket
-	(*DeleteBucket)(nil),     // 32: smalti.index.DeleteBucket
-	(*DeleteAccessKey)(nil),  // 33: smalti.index.DeleteAccessKey
-	(*AcquireHold)(nil),      // 34: smalti.index.AcquireHold
-	(*RenewHold)(nil),        // 35: smalti.index.RenewHold
-	(*ReleaseHold)(nil),      // 36: smalti.index.ReleaseHold
-	(*LoadRows)(nil),         // 37: smalti.index.LoadRows
-	(*Row)(nil),              // 38: smalti.index.Row
-	(*history.Position)(nil), // 39: smalti.history.Position
-	(*NodeReport)(nil),       // 40: smalti.index.NodeReport
-	(*Credential)(nil),       // 41: smalti.index.Credential
-	(*AccessKey)(nil),        // 42: smalti.index.AccessKey
-	(*Settings)(nil),         // 43: smalti.index.Settings
-	(*Attempt)(nil),          // 44: smalti.index.Attempt
-	(*Content)(nil),          // 45: smalti.index.Content
-	(*Metadata)(nil),         // 46: smalti.index.Metadata
-	(*Pair)(nil),             // 47: smalti.index.Pair
-	(*Checksum)(nil),         // 48: smalti.index.Checksum
-	(*MultipartTarget)(nil),  // 49: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil),  // 50: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),     // 51: smalti.index.BucketConfig
+	(*MarkOwnedKeys)(nil),    // 12: smalti.index.MarkOwnedKeys
+	(*OwnedKeys)(nil),        // 13: smalti.index.OwnedKeys
+	(*RecordRestore)(nil),    // 14: smalti.index.RecordRestore
+	(*Operation)(nil),        // 15: smalti.index.Operation
+	(*WriteGuard)(nil),       // 16: smalti.index.WriteGuard
+	(*ClaimFiles)(nil),       // 17: smalti.index.ClaimFiles
+	(*ReleaseFiles)(nil),     // 18: smalti.index.ReleaseFiles
+	(*Condition)(nil),        // 19: smalti.index.Condition
+	(*PutObject)(nil),        // 20: smalti.index.PutObject
+	(*UpdateObject)(nil),     // 21: smalti.index.UpdateObject
+	(*DeleteObject)(nil),     // 22: smalti.index.DeleteObject
+	(*CreateUpload)(nil),     // 23: smalti.index.CreateUpload
+	(*TokenUse)(nil),         // 24: smalti.index.TokenUse
+	(*UploadRef)(nil),        // 25: smalti.index.UploadRef
+	(*PutPart)(nil),          // 26: smalti.index.PutPart
+	(*CompleteUpload)(nil),   // 27: smalti.index.CompleteUpload
+	(*ListedPart)(nil),       // 28: smalti.index.ListedPart
+	(*AbortUpload)(nil),      // 29: smalti.index.AbortUpload
+	(*AppendPart)(nil),       // 30: smalti.index.AppendPart
+	(*FinishUpload)(nil),     // 31: smalti.index.FinishUpload
+	(*CreateBucket)(nil),     // 32: smalti.index.CreateBucket
+	(*ConfigureBucket)(nil),  // 33: smalti.index.ConfigureBucket
+	(*DeleteBucket)(nil),     // 34: smalti.index.DeleteBucket
+	(*DeleteAccessKey)(nil),  // 35: smalti.index.DeleteAccessKey
+	(*AcquireHold)(nil),      // 36: smalti.index.AcquireHold
+	(*RenewHold)(nil),        // 37: smalti.index.RenewHold
+	(*ReleaseHold)(nil),      // 38: smalti.index.ReleaseHold
+	(*LoadRows)(nil),         // 39: smalti.index.LoadRows
+	(*Row)(nil),              // 40: smalti.index.Row
+	(*history.Position)(nil), // 41: smalti.history.Position
+	(*NodeReport)(nil),       // 42: smalti.index.NodeReport
+	(*Credential)(nil),       // 43: smalti.index.Credential
+	(*AccessKey)(nil),        // 44: smalti.index.AccessKey
+	(*Settings)(nil),         // 45: smalti.index.Settings
+	(*Attempt)(nil),          // 46: smalti.index.Attempt
+	(*Content)(nil),          // 47: smalti.index.Content
+	(*Metadata)(nil),         // 48: smalti.index.Metadata
+	(*Pair)(nil),             // 49: smalti.index.Pair
+	(*Checksum)(nil),         // 50: smalti.index.Checksum
+	(*MultipartTarget)(nil),  // 51: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil),  // 52: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),     // 53: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
-	39, // 0: smalti.index.Command.witnessed_position:type_name -> smalti.history.Position
+	41, // 0: smalti.index.Command.witnessed_position:type_name -> smalti.history.Position
 	3,  // 1: smalti.index.Command.batch:type_name -> smalti.index.Batch
 	1,  // 2: smalti.index.Command.open_lease:type_name -> smalti.index.OpenLease
 	2,  // 3: smalti.index.Command.close_lease:type_name -> smalti.index.CloseLease
@@ -3103,62 +3226,64 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	7,  // 7: smalti.index.Command.collect_uploads:type_name -> smalti.index.CollectUploads
 	8,  // 8: smalti.index.Command.apply_lifecycle:type_name -> smalti.index.ApplyLifecycle
 	10, // 9: smalti.index.Command.remove_garbage:type_name -> smalti.index.RemoveGarbage
-	12, // 10: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
-	13, // 11: smalti.index.Batch.operations:type_name -> smalti.index.Operation
-	40, // 12: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
-	9,  // 13: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
-	11, // 14: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
-	41, // 15: smalti.index.Operation.credential:type_name -> smalti.index.Credential
-	14, // 16: smalti.index.Operation.guard:type_name -> smalti.index.WriteGuard
-	15, // 17: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
-	16, // 18: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
-	18, // 19: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
-	19, // 20: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
-	20, // 21: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
-	21, // 22: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
-	24, // 23: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
-	25, // 24: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
-	27, // 25: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
-	28, // 26: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
-	29, // 27: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
-	30, // 28: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
-	31, // 29: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
-	32, // 30: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
-	42, // 31: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
-	33, // 32: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
-	34, // 33: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
-	35, // 34: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
-	36, // 35: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
-	43, // 36: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
-	37, // 37: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
-	44, // 38: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
-	17, // 39: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	45, // 40: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	46, // 41: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	47, // 42: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	17, // 43: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	46, // 44: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	47, // 45: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	48, // 46: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	17, // 47: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	49, // 48: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	50, // 49: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	22, // 50: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	23, // 51: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	45, // 52: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	23, // 53: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	17, // 54: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	26, // 55: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	48, // 56: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	23, // 57: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	45, // 58: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	51, // 59: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	38, // 60: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	14, // 10: smalti.index.Command.record_restore:type_name -> smalti.index.RecordRestore
+	12, // 11: smalti.index.Command.mark_owned_keys:type_name -> smalti.index.MarkOwnedKeys
+	15, // 12: smalti.index.Batch.operations:type_name -> smalti.index.Operation
+	42, // 13: smalti.index.ReportNode.report:type_name -> smalti.index.NodeReport
+	9,  // 14: smalti.index.ApplyLifecycle.objects:type_name -> smalti.index.ObjectVersion
+	11, // 15: smalti.index.RemoveGarbage.entries:type_name -> smalti.index.Garbage
+	13, // 16: smalti.index.MarkOwnedKeys.ranges:type_name -> smalti.index.OwnedKeys
+	43, // 17: smalti.index.Operation.credential:type_name -> smalti.index.Credential
+	16, // 18: smalti.index.Operation.guard:type_name -> smalti.index.WriteGuard
+	17, // 19: smalti.index.Operation.claim_files:type_name -> smalti.index.ClaimFiles
+	18, // 20: smalti.index.Operation.release_files:type_name -> smalti.index.ReleaseFiles
+	20, // 21: smalti.index.Operation.put_object:type_name -> smalti.index.PutObject
+	21, // 22: smalti.index.Operation.update_object:type_name -> smalti.index.UpdateObject
+	22, // 23: smalti.index.Operation.delete_object:type_name -> smalti.index.DeleteObject
+	23, // 24: smalti.index.Operation.create_upload:type_name -> smalti.index.CreateUpload
+	26, // 25: smalti.index.Operation.put_part:type_name -> smalti.index.PutPart
+	27, // 26: smalti.index.Operation.complete_upload:type_name -> smalti.index.CompleteUpload
+	29, // 27: smalti.index.Operation.abort_upload:type_name -> smalti.index.AbortUpload
+	30, // 28: smalti.index.Operation.append_part:type_name -> smalti.index.AppendPart
+	31, // 29: smalti.index.Operation.finish_upload:type_name -> smalti.index.FinishUpload
+	32, // 30: smalti.index.Operation.create_bucket:type_name -> smalti.index.CreateBucket
+	33, // 31: smalti.index.Operation.configure_bucket:type_name -> smalti.index.ConfigureBucket
+	34, // 32: smalti.index.Operation.delete_bucket:type_name -> smalti.index.DeleteBucket
+	44, // 33: smalti.index.Operation.create_access_key:type_name -> smalti.index.AccessKey
+	35, // 34: smalti.index.Operation.delete_access_key:type_name -> smalti.index.DeleteAccessKey
+	36, // 35: smalti.index.Operation.acquire_hold:type_name -> smalti.index.AcquireHold
+	37, // 36: smalti.index.Operation.renew_hold:type_name -> smalti.index.RenewHold
+	38, // 37: smalti.index.Operation.release_hold:type_name -> smalti.index.ReleaseHold
+	45, // 38: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
+	39, // 39: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
+	46, // 40: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
+	19, // 41: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	47, // 42: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	48, // 43: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	49, // 44: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	19, // 45: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	48, // 46: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	49, // 47: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	50, // 48: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	19, // 49: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	51, // 50: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	52, // 51: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	24, // 52: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	25, // 53: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	47, // 54: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	25, // 55: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	19, // 56: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	28, // 57: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	50, // 58: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	25, // 59: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	47, // 60: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	53, // 61: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	40, // 62: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }
@@ -3178,8 +3303,9 @@ func file_internal_index_schema_commands_proto_init() {
 		(*Command_ApplyLifecycle)(nil),
 		(*Command_RemoveGarbage)(nil),
 		(*Command_RecordRestore)(nil),
+		(*Command_MarkOwnedKeys)(nil),
 	}
-	file_internal_index_schema_commands_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_index_schema_commands_proto_msgTypes[15].OneofWrappers = []any{
 		(*Operation_ClaimFiles)(nil),
 		(*Operation_ReleaseFiles)(nil),
 		(*Operation_PutObject)(nil),
@@ -3202,15 +3328,15 @@ func file_internal_index_schema_commands_proto_init() {
 		(*Operation_ChangeSettings)(nil),
 		(*Operation_LoadRows)(nil),
 	}
-	file_internal_index_schema_commands_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_index_schema_commands_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_index_schema_commands_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_index_schema_commands_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_commands_proto_rawDesc), len(file_internal_index_schema_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,9 @@ const (
 	UploadIDSize    = 8 + UploadNonceSize
 )
 
+// KeysPerOwnedRow is the number of bits in OwnedKeys.
+const KeysPerOwnedRow = 1024
+
 // NewCommand returns a command of this kind, with the cluster version that it requires.
 func NewCommand(kind isCommand_Kind) *Command {
 	return &Command{ClusterVersion: BaseVersion, Kind: kind}

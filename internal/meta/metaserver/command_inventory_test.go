@@ -58,6 +58,7 @@ var indexCommandGuards = map[string]string{
 	"collect_uploads": "the applier checks that they are due",
 	"apply_lifecycle": "the version of each object, and the current rules",
 	"remove_garbage":  "a deleted file never returns",
+	"mark_owned_keys": "it only sets bits, and no id is assigned twice on purpose",
 	"record_restore":  "a restore writes it once, before the log starts",
 }
 
