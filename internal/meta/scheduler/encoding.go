@@ -206,7 +206,7 @@ func (v *volumePlanner) beginStripe() (started bool) {
 		return false
 	}
 	change, members := v.placeStripe()
-	if change == nil && v.Stripe != nil && (v.IsEncodingRequested || v.isGarbageDue()) {
+	if change == nil && v.Stripe != nil && (v.IsEncodingRequested || v.isStripeLost() || v.isGarbageDue()) {
 		change, members = v.placeStripeInOwnGroup()
 	}
 	if change == nil {

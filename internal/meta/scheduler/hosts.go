@@ -43,7 +43,7 @@ func (m MergedHosts) GetHost(host string) string {
 	return host
 }
 
-// findUnidentifiedServers returns the ids of the servers whose first heartbeat may still merge their host with another.
+// findUnidentifiedServers returns the ids of the servers whose first heartbeat since their start may still merge their host with another.
 func findUnidentifiedServers(state *metadata.State, servers []*metadata.Server) map[uint32]bool {
 	unidentified, hasMachineID := make(map[uint32]bool), false
 	for _, server := range servers {
@@ -51,6 +51,9 @@ func findUnidentifiedServers(state *metadata.State, servers []*metadata.Server) 
 			unidentified[server.ID] = true
 		} else if heartbeat.GetMachineId() != 0 {
 			hasMachineID = true
+			if heartbeat.Registration < server.Registration { // The machine may have rebooted, which changes its id.
+				unidentified[server.ID] = true
+			}
 		}
 	}
 	if !hasMachineID {

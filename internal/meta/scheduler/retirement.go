@@ -8,7 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
-// The retirement of a stripe returns its volume to full replicas. It cannot be cancelled, and it prevents another encoding until it ends.
+// The retirement of a stripe returns its volume to full replicas. It cannot be canceled, and it prevents another encoding until it ends.
 
 // planRetirement reports whether it has retired the active stripe.
 func (v *volumePlanner) planRetirement() (isRetired bool) {
@@ -48,11 +48,26 @@ func (v *volumePlanner) needsFullReplicas() bool {
 	return v.countWorkingHosts() < group.Code.ShardCount() && !allDisks(v.listMemberDisks(group.ListVoters()), v.isExpectedToWork)
 }
 
-// isStripeConfined reports whether the active stripe would not survive the loss of one failure domain, and no move or encoding can change that.
+// isStripeConfined reports whether the active stripe would not survive the loss of one failure domain, or has more shards
+// than the cluster has hosts, and no move or encoding can change that.
 func (v *volumePlanner) isStripeConfined() bool {
 	group := v.Stripe.Group
-	return !v.stripes.HasCode() && !v.stripes.CanSpread(group.Code) &&
-		assessSpread(v.stripes.Layout, group.Code, v.listMemberDisks(group.ListVoters())).IsConcentrated
+	if v.stripes.HasCode() || v.stripes.CanSpread(group.Code) {
+		return false
+	}
+	if assessSpread(v.stripes.Layout, group.Code, v.listMemberDisks(group.ListVoters())).IsConcentrated {
+		return true
+	}
+	if v.countWorkingHosts() >= group.Code.ShardCount() {
+		return false
+	}
+	v.revisitAfter(v.getBackgroundDelay())
+	return !slices.ContainsFunc(v.disks, v.mayChangeHost)
+}
+
+// mayChangeHost reports whether the next heartbeat of the disk's server may merge its host with another.
+func (p *Planner) mayChangeHost(d *disk) bool {
+	return d.isInService() && (d.health != Reachable || p.unidentifiedServers[d.server.ID])
 }
 
 // admitsRetirement reports whether an optional retirement may start. Few run at a time, so a transient topology retires few stripes.

@@ -167,4 +167,17 @@ func TestStripeOutlastsTheRebootOfItsMachine(t *testing.T) {
 	f.health[7], f.health[8] = Unreachable, Unreachable
 	f.reportMachineIDs(2, 2, 2, 2, 2, 2, 1, 1)
 	require.NotContains(t, f.planVolume(), "RETIRE_STRIPE")
+	clear(f.health)
+	f.Restart(7, false)
+	f.Restart(8, false)
+	require.NotContains(t, f.planVolume(), "RETIRE_STRIPE", "the new processes have sent no heartbeat")
+}
+
+func TestStripeWithMoreShardsThanHostsReturnsToReplicas(t *testing.T) {
+	f := newSharedMachineFixture(t)
+	f.reportMachineIDs(1, 1, 2, 2, 3, 3, 4, 4)
+	f.health[8] = Unreachable
+	require.NotContains(t, f.planVolume(), "RETIRE_STRIPE")
+	clear(f.health)
+	require.Contains(t, f.planVolume(), "RETIRE_STRIPE")
 }
