@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // reportStripeGarbage reports that half of the first stripe is deleted.
@@ -180,4 +181,19 @@ func TestStripeWithMoreShardsThanHostsReturnsToReplicas(t *testing.T) {
 	require.NotContains(t, f.planVolume(), "RETIRE_STRIPE")
 	clear(f.health)
 	require.Contains(t, f.planVolume(), "RETIRE_STRIPE")
+}
+
+func TestStripeIsReclaimedIfOneOfItsFullDisksHasNoHeadroom(t *testing.T) {
+	f := newStripeFixture(t, 7, 1)
+	f.convert(24 * time.Hour)
+	for _, server := range f.Servers() {
+		f.reportFreeBytes(server.ID, f.newPlanner().disks[0].headroomBytes)
+	}
+	f.reportFreeBytes(f.listShardOnlyServers()[0], 0)
+	f.reportAllShards()
+	f.reportStripeGarbage()
+	actions := f.planVolume()
+	knownbug.ExpectFailure(t, "A completely full disk keeps deleted files in its stripes", `does not contain "BEGIN_STRIPE"`, func(t require.TestingT) {
+		require.Contains(t, actions, "BEGIN_STRIPE")
+	})
 }
