@@ -2,10 +2,13 @@ package backup
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -133,4 +136,27 @@ func TestEmptyMountPointIsRefused(t *testing.T) {
 	s.requireFailure(1, "--new-target", "backup", directory+"/")
 	require.NoDirExists(t, directory)
 	s.runCommand(0, "backup", directory, "--new-target")
+}
+
+func TestMassDeleteOfEmptyObjectsSuspendsErasure(t *testing.T) {
+	t.Parallel()
+	const objectCount = 110
+	s, bucket := startSiteWithObject(t)
+	config := s.newBackupConfig(targettest.NewMemory(nil))
+	config.Retention, config.MassDeletePercent = time.Hour, 20
+	for index := range objectCount {
+		bucket.requireStatus(http.StatusOK, http.MethodPut, fmt.Sprint("/photos/empty", index), nil)
+	}
+	requireBackup(t, config)
+	deleteObjects := func(first, end int) {
+		for index := first; index < end; index++ {
+			bucket.requireStatus(http.StatusNoContent, http.MethodDelete, fmt.Sprint("/photos/empty", index), nil)
+		}
+	}
+	deleteObjects(0, 60)
+	require.Empty(t, requireBackup(t, config).ErasureRefusal)
+	deleteObjects(60, objectCount)
+	require.Contains(t, requireBackup(t, config).ErasureRefusal, "110 empty objects of the 111 S3 objects were deleted")
+	config.ConfirmsErasure = true
+	require.Empty(t, requireBackup(t, config).ErasureRefusal)
 }

@@ -274,10 +274,10 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, "the metadata was rebuilt or restored, or a loss was declared")
 	}
 	causes.addMissingFiles(manifest)
-	b.addMassDeletes(manifest, &causes)
 	if err := index.addToManifest(ctx, manifest, &causes); err != nil {
 		return err
 	}
+	b.addMassDeletes(manifest, &causes)
 	manifest.RefusalCauses, manifest.ErasureRefusal = causes, causes.joinTexts()
 	if !isErasureSuspended(manifest) {
 		indexcopy.ErasePoints(manifest.Index, run.ErasureTimeMs)

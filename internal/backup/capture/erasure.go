@@ -8,12 +8,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 )
 
 // minMassDeleteCount keeps the deletes of a small collection from suspending erasure.
 const minMassDeleteCount = 100
+
+// emptyObjectCollection is the DeleteCount.Collection of the S3 objects that have no file.
+const emptyObjectCollection = "empty S3 objects"
 
 // refusal has the reasons why no backup may erase anything until an operator confirms them.
 type refusal []*repository.RefusalCause
@@ -92,6 +96,11 @@ func (b *backup) addMassDeletes(manifest *repository.Manifest, causes *refusal) 
 			newCounts[summary.Collection] += summary.DeletedCount - previousCount
 		}
 	}
+	liveCounts[emptyObjectCollection] = manifest.Index.GetObjectCount()
+	removedCount, previous := manifest.Index.GetRemovedEmptyObjectCount(), b.previous.GetIndex()
+	if indexcopy.GetCurrentPoint(previous) != nil && removedCount > previous.RemovedEmptyObjectCount {
+		newCounts[emptyObjectCollection] = removedCount - previous.RemovedEmptyObjectCount
+	}
 	manifest.RecentDeletes = b.listRecentDeletes()
 	for _, name := range slices.Sorted(maps.Keys(newCounts)) {
 		count := &repository.DeleteCount{TimeMs: manifest.StartTimeMs, Collection: name, FileCount: newCounts[name]}
@@ -107,8 +116,11 @@ func (b *backup) addMassDeletes(manifest *repository.Manifest, causes *refusal) 
 			needsReport = newCounts[name] > 0
 		}
 		if needsReport {
-			text := fmt.Sprintf("a mass delete: before %s, %d of the %d files of the collection %q were deleted",
-				manifest.GetStartTime().Format(time.RFC3339), deletedCount, totalCount, collection.FormatName(name))
+			share := fmt.Sprintf("%d of the %d files of the collection %q", deletedCount, totalCount, collection.FormatName(name))
+			if name == emptyObjectCollection {
+				share = fmt.Sprintf("%d empty objects of the %d S3 objects", deletedCount, totalCount)
+			}
+			text := fmt.Sprintf("a mass delete: before %s, %s were deleted", manifest.GetStartTime().Format(time.RFC3339), share)
 			causes.setCause(repository.RefusalCause_MASS_DELETE, name, text)
 		}
 	}

@@ -54,7 +54,10 @@ func Merge(previous, saved *repository.IndexBackup, savedTimeMs, garbageWatermar
 	for _, file := range previous.GetFiles() {
 		savedTimeMs = max(savedTimeMs, file.AddedTimeMs+1, file.SupersededTimeMs+1) // needsFile relies on the order of the times.
 	}
-	merged, bySourceID := &repository.IndexBackup{AccessKeys: saved.GetAccessKeys()}, map[string]*repository.IndexFile{}
+	merged := &repository.IndexBackup{
+		AccessKeys: saved.GetAccessKeys(), ObjectCount: saved.GetObjectCount(), RemovedEmptyObjectCount: saved.GetRemovedEmptyObjectCount(),
+	}
+	bySourceID := map[string]*repository.IndexFile{}
 	for _, file := range saved.GetFiles() {
 		file = &repository.IndexFile{Name: file.Name, Object: file.Object, SourceId: file.SourceId, AddedTimeMs: savedTimeMs}
 		merged.Files, bySourceID[file.SourceId] = append(merged.Files, file), file

@@ -56,7 +56,29 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 		}
 	}
 	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, Sequence: point.Sequence}}, files
-	return saved, err
+	if err != nil {
+		return saved, err
+	}
+	return saved, h.index.countObjects(ctx, saved)
+}
+
+// countObjects sets the counts of saved. It follows its point, so they cover every delete that the point has.
+func (i *Index) countObjects(ctx context.Context, saved *repository.IndexBackup) error {
+	state, err := i.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	saved.RemovedEmptyObjectCount = state.RemovedEmptyObjectCount
+	for page := (&schema.QueryResult{IsTruncated: true}); page.IsTruncated; {
+		request := &schema.ListBuckets{Marker: page.NextMarker, Limit: schema.MaxItemCount}
+		if page, err = i.query(ctx, &schema.Query{Kind: &schema.Query_ListBuckets{ListBuckets: request}}); err != nil {
+			return err
+		}
+		for _, bucket := range page.Buckets {
+			saved.ObjectCount += bucket.ObjectCount
+		}
+	}
+	return nil
 }
 
 // copyArchive stores those files of a restore point from minimum on that the repository lacks.

@@ -350,10 +350,11 @@ func (x *RefusalCause) GetText() string {
 
 // DeleteCount has the deletes of one collection that one backup has found, without expiries.
 type DeleteCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Collection    string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
-	FileCount     uint64                 `protobuf:"varint,3,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// "empty S3 objects", which is no valid name, stands for the objects that have no file.
+	Collection    string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	FileCount     uint64 `protobuf:"varint,3,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,9 +763,12 @@ type IndexBackup struct {
 	// The files of the index's archive that lead to the points.
 	Files []*IndexFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Each is a smalti.index.AccessKey, with its secret.
-	AccessKeys    [][]byte `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccessKeys [][]byte `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	// The number of objects in all buckets, and smalti.index.State.removed_empty_object_count. Both were read after the last point.
+	ObjectCount             uint64 `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	RemovedEmptyObjectCount uint64 `protobuf:"varint,5,opt,name=removed_empty_object_count,json=removedEmptyObjectCount,proto3" json:"removed_empty_object_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *IndexBackup) Reset() {
@@ -816,6 +820,20 @@ func (x *IndexBackup) GetAccessKeys() [][]byte {
 		return x.AccessKeys
 	}
 	return nil
+}
+
+func (x *IndexBackup) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *IndexBackup) GetRemovedEmptyObjectCount() uint64 {
+	if x != nil {
+		return x.RemovedEmptyObjectCount
+	}
+	return 0
 }
 
 type IndexPoint struct {
@@ -1335,12 +1353,14 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\rR\x04keys\"\x91\x01\n" +
+	"\x04keys\x18\x03 \x03(\rR\x04keys\"\xf1\x01\n" +
 	"\vIndexBackup\x121\n" +
 	"\x06points\x18\x01 \x03(\v2\x19.smalti.backup.IndexPointR\x06points\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.smalti.backup.IndexFileR\x05files\x12\x1f\n" +
 	"\vaccess_keys\x18\x03 \x03(\fR\n" +
-	"accessKeys\"\xa1\x01\n" +
+	"accessKeys\x12!\n" +
+	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x12;\n" +
+	"\x1aremoved_empty_object_count\x18\x05 \x01(\x04R\x17removedEmptyObjectCount\"\xa1\x01\n" +
 	"\n" +
 	"IndexPoint\x12\x1d\n" +
 	"\n" +

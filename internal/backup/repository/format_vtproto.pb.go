@@ -669,6 +669,16 @@ func (m *IndexBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedEmptyObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedEmptyObjectCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.AccessKeys) > 0 {
 		for iNdEx := len(m.AccessKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AccessKeys[iNdEx])
@@ -1409,6 +1419,12 @@ func (m *IndexBackup) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectCount))
+	}
+	if m.RemovedEmptyObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedEmptyObjectCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3303,6 +3319,44 @@ func (m *IndexBackup) UnmarshalVT(dAtA []byte) error {
 			m.AccessKeys = append(m.AccessKeys, make([]byte, postIndex-iNdEx))
 			copy(m.AccessKeys[len(m.AccessKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
+			}
+			m.ObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedEmptyObjectCount", wireType)
+			}
+			m.RemovedEmptyObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedEmptyObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6073,6 +6127,44 @@ func (m *IndexBackup) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AccessKeys = append(m.AccessKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
+			}
+			m.ObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedEmptyObjectCount", wireType)
+			}
+			m.RemovedEmptyObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedEmptyObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,6 +63,9 @@ func (t *transaction) replaceObject(row objectRow, object *schema.Object) {
 	if previous := row.object; previous != nil {
 		row.bucket.ObjectCount--
 		row.bucket.ByteCount -= previous.Size
+		if previous.Size == 0 && t.state.ClusterVersion >= uint32(version.Cluster5) {
+			t.state.RemovedEmptyObjectCount++
+		}
 		t.enqueueGarbage(previous.FileId)
 		if len(previous.UploadId) > 0 {
 			t.unlinkUpload(previous.UploadId)

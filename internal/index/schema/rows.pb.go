@@ -310,8 +310,10 @@ type State struct {
 	// From cluster version 5 on: a file id that an upload reports after this log time stays in ListFinishedUploads
 	// for resumable_expiry_ms. It moves at the raise of the version, at a restore, and when that setting grows.
 	RetentionStartTimeMs int64 `protobuf:"varint,23,opt,name=retention_start_time_ms,json=retentionStartTimeMs,proto3" json:"retention_start_time_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From cluster version 5 on: how many objects without content were deleted or replaced. They leave no garbage, by which a backup counts the others.
+	RemovedEmptyObjectCount uint64 `protobuf:"varint,30,opt,name=removed_empty_object_count,json=removedEmptyObjectCount,proto3" json:"removed_empty_object_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -445,6 +447,13 @@ func (x *State) GetHasHadNoBucket() bool {
 func (x *State) GetRetentionStartTimeMs() int64 {
 	if x != nil {
 		return x.RetentionStartTimeMs
+	}
+	return 0
+}
+
+func (x *State) GetRemovedEmptyObjectCount() uint64 {
+	if x != nil {
+		return x.RemovedEmptyObjectCount
 	}
 	return 0
 }
@@ -2487,7 +2496,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xb5\x04\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xf2\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2506,7 +2515,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18\x15 \x01(\bR\tisLoading\x12)\n" +
 	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\x125\n" +
-	"\x17retention_start_time_ms\x18\x17 \x01(\x03R\x14retentionStartTimeMs\"\x8b\x01\n" +
+	"\x17retention_start_time_ms\x18\x17 \x01(\x03R\x14retentionStartTimeMs\x12;\n" +
+	"\x1aremoved_empty_object_count\x18\x1e \x01(\x04R\x17removedEmptyObjectCount\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +

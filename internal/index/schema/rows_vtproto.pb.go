@@ -52,6 +52,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedEmptyObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedEmptyObjectCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RetentionStartTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStartTimeMs))
 		i--
@@ -1985,6 +1992,9 @@ func (m *State) SizeVT() (n int) {
 	if m.RetentionStartTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionStartTimeMs))
 	}
+	if m.RemovedEmptyObjectCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedEmptyObjectCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3071,6 +3081,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionStartTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedEmptyObjectCount", wireType)
+			}
+			m.RemovedEmptyObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedEmptyObjectCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8065,6 +8094,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionStartTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedEmptyObjectCount", wireType)
+			}
+			m.RemovedEmptyObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedEmptyObjectCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
