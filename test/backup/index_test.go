@@ -93,11 +93,13 @@ func TestBackupAfterARollbackKeepsBothHistoriesOfTheIndexApart(t *testing.T) {
 		bucket.putObject(savedObjects{}, fmt.Sprint("/photos/undone-", index), 0)
 	}
 	requireBackup(t, newSite(t, s.Cluster).newBackupConfig(objects))
-	cluster.Kill(s.Nodes()...)
+	// A gateway that keeps running has seen the lost commands, and would halt the nodes.
+	cluster.Kill(append(s.Nodes(), s.Gateways...)...)
 	for _, node := range s.Nodes() {
 		node.RollBackDisk()
 	}
 	cluster.Restart(s.Nodes()...)
+	cluster.Restart(s.Gateways...)
 	bucket.putObject(savedObjects{}, "/photos/later", 0)
 	config := newSite(t, s.Cluster).newBackupConfig(objects)
 	for _, summary := range requireVerified(t, objects).Manifest.Volumes {
