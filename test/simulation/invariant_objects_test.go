@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -42,9 +43,11 @@ var _ = register(&invariants, invariant{name: "Objects", checkAfterConvergence: 
 
 // objectPrefix is a few names that one listing covers, and the calls that concern them.
 type objectPrefix struct {
-	text         string
-	calls        []objectCall
-	lastETags    objectETags
+	text      string
+	calls     []objectCall
+	lastETags objectETags
+	// contentETags maps the ETag of each multipart object to that of its content.
+	contentETags map[string]string
 	requestCount int
 	// undecidedCount has the requests without a definite answer so far.
 	undecidedCount int
@@ -62,6 +65,8 @@ const (
 	putCall objectCallKind = iota
 	getCall
 	listCall
+	// selfCopyCall reads an object, and gives a multipart object the ETag of its content.
+	selfCopyCall
 )
 
 type objectCall struct {
@@ -77,7 +82,9 @@ func (s *simulation) selectPrefix() *objectPrefix {
 	index := s.index
 	if last := len(index.prefixes) - 1; last < 0 || index.prefixes[last].requestCount >= maxRequestsPerPrefix || index.prefixes[last].undecidedCount >= maxUndecidedPerPrefix {
 		index.prefixCount++
-		index.prefixes = append(index.prefixes, &objectPrefix{text: fmt.Sprintf("p%d-", index.prefixCount), lastETags: objectETags{`"0"`, `"0"`}})
+		index.prefixes = append(index.prefixes, &objectPrefix{
+			text: fmt.Sprintf("p%d-", index.prefixCount), lastETags: objectETags{`"0"`, `"0"`}, contentETags: map[string]string{},
+		})
 	}
 	p := index.prefixes[len(index.prefixes)-1]
 	p.requestCount++
@@ -92,7 +99,7 @@ func (p *objectPrefix) recordCall(call objectCall) bool {
 	if !call.reply.isIndefinite() {
 		p.undecidedCount--
 	}
-	if !call.reply.isRefused() && (call.kind == putCall || !call.reply.isIndefinite()) {
+	if !call.reply.isRefused() && (call.kind == putCall || call.kind == selfCopyCall || !call.reply.isIndefinite()) {
 		p.calls = append(p.calls, call)
 	}
 	if call.reply.isSuccess() && call.eTag != "" {
@@ -115,7 +122,9 @@ func (p *objectPrefix) checkHistory() error {
 	}
 	model := porcupine.Model{
 		Init: func() any { return objectETags{} },
-		Step: func(state, input, _ any) (bool, any) { return input.(objectCall).applyTo(state.(objectETags)) },
+		Step: func(state, input, _ any) (bool, any) {
+			return input.(objectCall).applyTo(state.(objectETags), p.contentETags)
+		},
 	}
 	if !porcupine.CheckOperations(model, history) {
 		return fmt.Errorf("these calls are not linearizable:\n%s", strings.Join(lines, ""))
@@ -124,13 +133,16 @@ func (p *objectPrefix) checkHistory() error {
 }
 
 // applyTo reports whether the reply is right in state, and returns the next state.
-func (c objectCall) applyTo(state objectETags) (bool, objectETags) {
+func (c objectCall) applyTo(state objectETags, contentETags map[string]string) (bool, objectETags) {
 	current, expected := state[c.nameIndex], c.condition.Get("If-Match")
 	switch {
 	case c.kind == listCall:
 		return c.reply.isSuccess() && c.listedETags == state, state
 	case c.kind == getCall:
 		return c.eTag == current && (current != "" || c.reply.status == http.StatusNotFound), state
+	case c.kind == selfCopyCall:
+		state[c.nameIndex] = cmp.Or(contentETags[current], current)
+		return c.reply.isIndefinite() || c.eTag == state[c.nameIndex] && (current != "" || c.reply.status == http.StatusNotFound), state
 	case expected != "" && current == "":
 		return c.reply.isIndefinite() || c.reply.status == http.StatusNotFound, state
 	case expected != "" && expected != current || c.condition.Get("If-None-Match") != "" && current != "":

@@ -35,11 +35,11 @@ func copyDeletedObject(s *simulation) bool {
 	return call.reply.status != http.StatusNotFound && p.recordCall(call)
 }
 
-// copyObjectOntoItself is a read in the history, since it must never undo a concurrent write.
+// copyObjectOntoItself changes no content in the history, since it must never undo a concurrent write.
 func copyObjectOntoItself(s *simulation) bool {
 	p, nameIndex := s.selectPrefix(), s.random.IntN(namesPerPrefix)
 	reply := s.sendCopy(p.formatName(nameIndex), p.formatName(nameIndex))
-	return p.recordCall(objectCall{kind: getCall, nameIndex: nameIndex, eTag: reply.eTag, reply: reply})
+	return p.recordCall(objectCall{kind: selfCopyCall, nameIndex: nameIndex, eTag: reply.eTag, reply: reply})
 }
 
 // sendCopy takes the outcome from the body, which can have an error after the status 200.

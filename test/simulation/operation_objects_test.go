@@ -78,7 +78,8 @@ func raceInMultipartUpload(s *simulation) bool {
 	s.sleepUpTo(50 * time.Millisecond)
 	partSum := md5.Sum(body.getBytes())
 	call := objectCall{kind: putCall, nameIndex: nameIndex, eTag: fmt.Sprintf(`"%x-1"`, md5.Sum(partSum[:]))}
-	s.index.contentsByETag[call.eTag] = body
+	p.contentETags[call.eTag] = fmt.Sprintf(`"%x"`, partSum)
+	s.index.contentsByETag[call.eTag], s.index.contentsByETag[p.contentETags[call.eTag]] = body, body
 	call.reply = s.sendS3(http.MethodPost, uploadPath, nil,
 		fmt.Appendf(nil, `<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"%x"</ETag></Part></CompleteMultipartUpload>`, partSum))
 	// A refused completion is left out of the history, so no read may return its content.
