@@ -1,6 +1,7 @@
 package indexnode
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
-	"github.com/mosaic-lens/smalti/test/knownbug"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
 // clockSimulation has five nodes with adjustable wall clocks.
@@ -135,9 +136,74 @@ func TestWriteTimesAdvanceAfterALargeBackwardCorrection(t *testing.T) {
 		previous := s.measureWriteTime()
 		s.setOffsets(0, 0, 1, 2, 3, 4)
 		time.Sleep(10 * time.Second)
-		elapsed := s.measureWriteTime().Sub(previous)
-		knownbug.ExpectFailure(t, "Modification times stand still after a large correction of the clocks", `is not greater than`, func(t require.TestingT) {
-			require.Greater(t, elapsed, 5*time.Second)
-		})
+		require.Greater(t, s.measureWriteTime().Sub(previous), 5*time.Second)
 	})
+}
+
+// setWitnessOffset gives each node, at its next start, volume servers whose clocks have offset.
+func (s *clockSimulation) setWitnessOffset(offset *atomic.Int64) {
+	for _, h := range s.hosts {
+		h.config.HaveClocksReached = func(_ context.Context, minTime time.Time) (bool, error) {
+			return time.Until(minTime) <= time.Duration(offset.Load()), nil
+		}
+	}
+}
+
+// createExpiringObject stores an object that a lifecycle rule expires after lifetime.
+func (s *clockSimulation) createExpiringObject(lifetime time.Duration) {
+	rule := &schema.LifecycleRule{Id: "expiry", IsEnabled: true, Prefix: "expiring", ExpireDateMs: time.Now().Add(lifetime).UnixMilli()}
+	configuration := &schema.ConfigureBucket{
+		BucketId: s.bucketID, ReplacesLifecycleRules: true, Config: &schema.BucketConfig{LifecycleRules: []*schema.LifecycleRule{rule}},
+	}
+	_, err := s.client.openSession(s.t).submitBatch(s.t.Context(), newPut(s.bucketID, "expiring", 1),
+		&schema.Operation{Kind: &schema.Operation_ConfigureBucket{ConfigureBucket: configuration}},
+		&schema.Operation{Kind: &schema.Operation_ChangeSettings{ChangeSettings: &schema.Settings{LifecycleDayMs: time.Minute.Milliseconds()}}})
+	require.NoError(s.t, err)
+}
+
+func TestClockStepOnAllHostsExpiresNothingEarly(t *testing.T) {
+	for name, faults := range map[string]struct{ restartsNodes, correctsClocks bool }{
+		"running nodes": {}, "restarted nodes": {restartsNodes: true}, "corrected clocks": {correctsClocks: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+				s.setWitnessOffset(&s.offsets[0])
+				for _, h := range s.hosts {
+					h.restartOnDisk(h.disk)
+				}
+				s.createExpiringObject(80 * time.Second)
+				s.setOffsets(48*time.Hour, 0, 1, 2, 3, 4)
+				for _, h := range s.hosts {
+					if faults.restartsNodes {
+						h.restartOnDisk(h.disk)
+					}
+				}
+				time.Sleep(10 * time.Second)
+				// The step may be the end of a suspension, after which an earlier time would backdate the write.
+				require.WithinDuration(t, time.Now().Add(48*time.Hour), s.measureWriteTime(), time.Second)
+				if faults.correctsClocks {
+					s.setOffsets(0, 0, 1, 2, 3, 4)
+				}
+				time.Sleep(time.Minute)
+				require.Len(t, s.client.listValues(t, s.bucketID, "expiring"), 1)
+				time.Sleep(time.Minute)
+				require.Empty(t, s.client.listValues(t, s.bucketID, "expiring"))
+			})
+		})
+	}
+}
+
+func TestRestartedNodesWithCloseWrongClocksLeaveTheLogTimeRight(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{4 * time.Minute, 4 * time.Minute}, {-4 * time.Minute, -4 * time.Minute}, {-2 * time.Minute, 2 * time.Minute}} {
+		runClockSimulation(t, func(_ *testing.T, s *clockSimulation) {
+			s.stopNodes(0, 1, 2, 3, 4)
+			s.setWitnessOffset(new(atomic.Int64))
+			s.setOffsets(offsets[0], 0)
+			s.setOffsets(offsets[1], 1)
+			for _, h := range s.hosts[:3] {
+				h.startNode()
+			}
+			s.requireRightWriteTimes()
+		})
+	}
 }

@@ -86,13 +86,11 @@ func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, er
 }
 
 func (r *replica) commitReport(ctx context.Context) error {
-	config := &r.node.config
-	now, err := r.readClock(ctx)
+	command, err := r.createReport(ctx)
 	if err != nil {
 		return err
 	}
-	command := names.NewNodeReport(config.NodeIndex, len(config.Addresses), now)
-	command.GetReportNode().Report.Settings = config.Settings
+	command.GetReportNode().Report.Settings = r.node.config.Settings
 	if !r.hasMajority() {
 		r.outageEndTime.Store(new(time.Now()))
 	}

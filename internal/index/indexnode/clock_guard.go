@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
@@ -27,7 +28,7 @@ type clockReading struct {
 	monotonic time.Duration
 }
 
-// clockGuard keeps a step of the wall clock out of the log time, which never decreases and expires objects.
+// clockGuard keeps a step of the wall clock out of the log time, which never decreases.
 // It is not safe for concurrent use.
 type clockGuard struct {
 	// trusted is the last reading that was reported as it is, or zero.
@@ -76,37 +77,41 @@ func (g *clockGuard) chooseTime(
 	}
 }
 
-// readClock returns the time for the node's next report. The calls must not overlap.
-func (r *replica) readClock(ctx context.Context) (time.Time, error) {
+// createReport returns the node's next report of its clock. The calls must not overlap.
+func (r *replica) createReport(ctx context.Context) (*schema.Command, error) {
 	state, err := r.readState()
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	reported, err := r.node.chooseReportTime(ctx, state)
+	n := r.node
+	clockTime, now, err := n.readGuardedTime(ctx, state)
 	if err != nil {
-		r.node.clockProblem.Store(&err)
-	} else {
-		r.node.clockProblem.Store(nil)
+		n.clockProblem.Store(&err)
+		return nil, err
 	}
-	return reported, err
+	n.clockProblem.Store(nil)
+	reportTime := clockTime
+	if !names.AwaitsHistoryID(state) { // The id must not follow from the restored log time.
+		reportTime = n.majorityClock.slewTime(clockTime, state, now)
+	}
+	command := names.NewNodeReport(n.config.NodeIndex, len(n.config.Addresses), reportTime)
+	if state.ClusterVersion >= uint32(version.Cluster5) {
+		report := command.GetReportNode()
+		report.ContinuousClockMs = n.continuousClock.readTime(clockTime, state, now).UnixMilli()
+		report.StepMs = clockTime.UnixMilli() - report.ContinuousClockMs
+	}
+	return command, nil
 }
 
-func (n *Node) chooseReportTime(ctx context.Context, state *schema.State) (time.Time, error) {
-	clockTime, err := n.readMajorityTime(ctx)
-	if err != nil {
-		return time.Time{}, err
-	}
+// readGuardedTime returns the wall time of a majority, as clockGuard permits it, and when it held by the monotonic clock.
+func (n *Node) readGuardedTime(ctx context.Context, state *schema.State) (clockTime, now time.Time, err error) {
+	clockTime, err = n.readMajorityTime(ctx)
 	now, logTime := time.Now(), time.UnixMilli(state.TimeMs)
 	if state.TimeMs == 0 { // A new index has nothing to expire.
 		logTime = clockTime
 	}
-	if hasReached := n.config.HaveClocksReached; hasReached != nil {
-		if clockTime, err = n.clock.chooseTime(ctx, clockReading{clockTime, now.Sub(n.startTime)}, logTime, hasReached); err != nil {
-			return time.Time{}, err
-		}
+	if hasReached := n.config.HaveClocksReached; err == nil && hasReached != nil {
+		clockTime, err = n.clock.chooseTime(ctx, clockReading{clockTime, now.Sub(n.startTime)}, logTime, hasReached)
 	}
-	if names.AwaitsHistoryID(state) { // The id must not follow from the restored log time.
-		return clockTime, nil
-	}
-	return n.majorityClock.slewTime(clockTime, logTime, now), nil
+	return clockTime, now, err
 }

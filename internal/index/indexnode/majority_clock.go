@@ -2,12 +2,14 @@ package indexnode
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -32,9 +34,11 @@ func (s *timeSample) extrapolate(now time.Time) time.Time {
 
 // majorityClock is the state of readMajorityTime and slewTime, whose calls must not overlap.
 type majorityClock struct {
-	// lastReading and lastReport are nil before the first one.
+	// lastReading and lastReport are nil before the first one. A median of imprecise clocks is no reading.
 	lastReading atomic.Pointer[timeSample]
 	lastReport  *timeSample
+	// nextWitnessTime is when chooseWitnessedTime may ask the witnesses again, by the monotonic clock.
+	nextWitnessTime time.Time
 }
 
 func (n *Node) serveClockReading(context.Context, *rpc.Bytes) (*indexrpc.ClockReading, error) {
@@ -73,22 +77,46 @@ func (c *clockRound) computeBounds() timebounds.Bounds {
 }
 
 // chooseTime returns the time at startTime, the start of the round. last is the node's previous result, or nil.
-func (c *clockRound) chooseTime(last *timeSample, startTime time.Time) (time.Time, error) {
+// With isEstimate, the time is only the median of clocks that disagree.
+func (c *clockRound) chooseTime(last *timeSample, startTime time.Time) (wallTime time.Time, isEstimate bool, err error) {
 	if !c.hasMajority() {
-		return time.Time{}, rpc.Errorf(rpc.Unavailable, "only %d index nodes reported their clocks, expected %d", len(c.minWallTimes), c.majorityCount)
+		return time.Time{}, false, rpc.Errorf(rpc.Unavailable, "only %d index nodes reported their clocks, expected %d", len(c.minWallTimes), c.majorityCount)
 	}
 	bounds := c.computeBounds()
 	spread := bounds.Latest.Sub(bounds.Earliest)
 	switch {
 	case last != nil && !bounds.IsPrecise():
-		return bounds.Clamp(last.extrapolate(startTime)), nil
+		return bounds.Clamp(last.extrapolate(startTime)), false, nil
 	case len(c.extrapolatedTimes) > 0 && !bounds.IsPrecise():
-		return bounds.Clamp(timebounds.FindMedian(c.extrapolatedTimes)), nil
+		return bounds.Clamp(timebounds.FindMedian(c.extrapolatedTimes)), false, nil
 	case spread > auth.MaxClockSkew:
-		return time.Time{}, rpc.Errorf(rpc.Unavailable,
+		return time.Time{}, false, rpc.Errorf(rpc.Unavailable,
 			"the clocks of the %d index nodes that answer differ by %v; correct them, or start another node", len(c.minWallTimes), spread.Round(time.Second))
 	}
-	return bounds.Clamp(timebounds.FindMedian(c.minWallTimes)), nil
+	return bounds.Clamp(timebounds.FindMedian(c.minWallTimes)), !bounds.IsPrecise(), nil
+}
+
+// chooseWitnessedTime returns the reading of round that is nearest to the clocks of the witnesses, if those answer.
+func (n *Node) chooseWitnessedTime(ctx context.Context, round *clockRound, startTime time.Time) (wallTime time.Time, isChosen bool) {
+	if n.config.HaveClocksReached == nil || startTime.Before(n.majorityClock.nextWitnessTime) {
+		return time.Time{}, false
+	}
+	n.majorityClock.nextWitnessTime = startTime.Add(witnessInterval)
+	bounds := round.computeBounds()
+	wallTime = bounds.Earliest
+	for _, reading := range slices.SortedFunc(slices.Values(round.minWallTimes), time.Time.Compare) {
+		next := timebounds.Bounds{Earliest: wallTime, Latest: bounds.Clamp(reading)}
+		if next.IsPrecise() {
+			continue
+		}
+		midpoint := timeSample{wallTime.Add(next.Latest.Sub(wallTime) / 2), startTime}
+		isReached, err := n.config.HaveClocksReached(ctx, midpoint.extrapolate(time.Now()))
+		if !isReached || err != nil {
+			return wallTime, err == nil
+		}
+		wallTime = next.Latest
+	}
+	return wallTime, true
 }
 
 // readMajorityTime fails unless a majority of the nodes answers.
@@ -98,12 +126,17 @@ func (n *Node) readMajorityTime(ctx context.Context) (time.Time, error) {
 	if !round.hasMajority() && round.earlierReleaseCount > 0 { // During an upgrade, the node reports its own clock, as such a peer does.
 		return n.config.ReadWallClock().Round(0), nil
 	}
-	wallTime, err := round.chooseTime(n.majorityClock.lastReading.Load(), startTime)
+	wallTime, isEstimate, err := round.chooseTime(n.majorityClock.lastReading.Load(), startTime)
 	if err != nil {
 		return time.Time{}, err
 	}
 	sample := &timeSample{wallTime, startTime}
-	n.majorityClock.lastReading.Store(sample)
+	if !isEstimate {
+		n.majorityClock.lastReading.Store(sample)
+	} else if witnessed, isChosen := n.chooseWitnessedTime(ctx, round, startTime); isChosen {
+		sample.wallTime = witnessed
+		n.majorityClock.lastReading.Store(sample)
+	}
 	return sample.extrapolate(time.Now()), nil
 }
 
@@ -151,16 +184,19 @@ func (n *Node) runClockRound(ctx context.Context, startTime time.Time) *clockRou
 	return round
 }
 
-// slewTime returns the time to report if the clocks show clockTime at now. After a backward correction of up to
-// auth.MaxClockSkew, it continues from logTime at a lower rate, so that later writes still get later times.
-func (c *majorityClock) slewTime(clockTime, logTime, now time.Time) time.Time {
-	slewed := logTime
+// slewTime returns the time to report if the clocks show clockTime at now. After a backward correction, it continues
+// from the log time at a lower rate, so that later writes still get later times.
+func (c *majorityClock) slewTime(clockTime time.Time, state *schema.State, now time.Time) time.Time {
+	slewed := time.UnixMilli(state.TimeMs)
 	if last := c.lastReport; last != nil {
-		if continued := last.extrapolate(now).Add(-now.Sub(last.sampleTime) / slewDivisor); continued.After(slewed) {
+		continued := last.extrapolate(now).Add(-now.Sub(last.sampleTime) / slewDivisor)
+		// A report that is far ahead of the log time was that of a minority.
+		if lead := continued.Sub(slewed); lead > 0 && lead <= auth.MaxClockSkew {
 			slewed = continued
 		}
 	}
-	if lead := slewed.Sub(clockTime); lead < 0 || lead > auth.MaxClockSkew {
+	// Without an expiry clock, a log time that continues ahead of the clocks expires objects early.
+	if lead := slewed.Sub(clockTime); lead < 0 || lead > auth.MaxClockSkew && state.ExpiryClock == nil {
 		slewed = clockTime
 	}
 	c.lastReport = &timeSample{slewed, now}

@@ -31,9 +31,10 @@ type Node struct {
 	diskProblem atomic.Pointer[error]
 
 	// startTime is the origin of the monotonic clock.
-	startTime     time.Time
-	clock         clockGuard
-	majorityClock majorityClock
+	startTime       time.Time
+	clock           clockGuard
+	majorityClock   majorityClock
+	continuousClock continuousClock
 	// clockProblem is why the node cannot report its clock, or nil.
 	clockProblem atomic.Pointer[error]
 

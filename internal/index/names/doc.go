@@ -53,8 +53,9 @@
 //
 // # Time and versions
 //
-// The log time is the highest time that the clocks of a majority of the nodes have reached. All expiry
-// uses it, so a minority of wrong clocks expires nothing early.
+// The log time is the highest time that the clocks of a majority of the nodes have reached. Lifetimes start
+// at it, and leases, holds and the garbage delay end by it. Objects and uploads expire by GetExpiryTimeMs, which
+// follows a forward step of the clocks only after StepConfirmationDelay.
 //
 // A command above the active cluster version gets VERSION_NOT_ACTIVE from every release, without being
 // interpreted. A node halts at a command of an active version that it cannot decode, and at a state

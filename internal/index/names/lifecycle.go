@@ -55,13 +55,13 @@ func addLifecycleDays(timeMs int64, dayCount uint32, dayMs int64) int64 {
 
 func (v *view) isObjectExpired(rules []*schema.LifecycleRule, name string, object *schema.Object) bool {
 	expireTimeMs, _ := FindExpiry(rules, v.state.Settings.LifecycleDayMs, name, object)
-	return v.isDue(expireTimeMs)
+	return v.hasExpired(expireTimeMs)
 }
 
 func (v *view) isUploadExpired(rules []*schema.LifecycleRule, upload *schema.Upload) bool {
 	return isOpenMultipart(upload) && v.isUploadVisible(upload) && slices.ContainsFunc(rules, func(rule *schema.LifecycleRule) bool {
 		return rule.IsEnabled && strings.HasPrefix(upload.Multipart.Name, rule.Prefix) &&
-			v.isDue(addLifecycleDays(upload.CreateTimeMs, rule.AbortUploadDays, v.state.Settings.LifecycleDayMs))
+			v.hasExpired(addLifecycleDays(upload.CreateTimeMs, rule.AbortUploadDays, v.state.Settings.LifecycleDayMs))
 	})
 }
 

@@ -33,6 +33,7 @@ func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
 	if len(state.Nodes) != int(command.NodeCount) {
 		return schema.Status_NODE_COUNT_MISMATCH
 	}
+	t.advanceExpiryClock(command)
 	// A report counts until the node's next one, since it has the time of a majority of the clocks, which stays passed.
 	state.Nodes[command.NodeIndex] = command.Report
 	timeMs := getMajorityTime(state.Nodes)

@@ -48,7 +48,7 @@ func (s *snapshot) planLeaseCollection() []*schema.Command {
 
 func (s *snapshot) planUploadCollection() []*schema.Command {
 	var p plan
-	for row := range s.scanRange([]byte{timerTable}, makeTimerKey(s.state.TimeMs+1, nil)) {
+	for row := range s.scanRange([]byte{timerTable}, makeTimerKey(GetExpiryTimeMs(s.state)+1, nil)) {
 		_, id := splitNumberedKey(row.key)
 		if upload := s.readRequiredUpload(id); upload != nil {
 			p.addUploadCollection(upload)

@@ -39,7 +39,7 @@ func (v *view) isUploadAbandoned(upload *schema.Upload) bool {
 
 // isUploadVisible reports whether clients can still use the upload. Once false, it stays false.
 func (v *view) isUploadVisible(upload *schema.Upload) bool {
-	if upload.Phase == schema.Upload_DISCARDED || v.isDue(upload.ExpireTimeMs) || v.isUploadAbandoned(upload) {
+	if upload.Phase == schema.Upload_DISCARDED || v.hasExpired(upload.ExpireTimeMs) || v.isUploadAbandoned(upload) {
 		return false
 	}
 	return !isOpenMultipart(upload) || v.hasRow(makeBucketKey(upload.Multipart.BucketId))
@@ -82,7 +82,7 @@ func (t *transaction) writeUpload(upload *schema.Upload) {
 	}
 	switch {
 	case hasObsoleteParts(upload):
-		upload.CollectTimeMs = t.state.TimeMs
+		upload.CollectTimeMs = GetExpiryTimeMs(t.state)
 	case upload.Phase == schema.Upload_DISCARDED:
 		t.deleteRow(makeUploadKey(upload.Id))
 		return
@@ -136,9 +136,9 @@ func (t *transaction) discardUpload(upload *schema.Upload) {
 	isRetained := upload.Phase == schema.Upload_FINISHED && t.state.ClusterVersion >= uint32(version.Cluster5)
 	if isRetained && upload.RetentionEndTimeMs == 0 {
 		upload.RetentionEndTimeMs = upload.ExpireTimeMs + t.state.Settings.ResumableExpiryMs
-		upload.ExpireTimeMs = min(upload.ExpireTimeMs, t.state.TimeMs)
+		upload.ExpireTimeMs = min(upload.ExpireTimeMs, GetExpiryTimeMs(t.state))
 	}
-	if !isRetained || t.isDue(upload.RetentionEndTimeMs) {
+	if !isRetained || t.hasExpired(upload.RetentionEndTimeMs) {
 		t.setUploadPhase(upload, schema.Upload_DISCARDED)
 	}
 	t.writeUpload(upload)

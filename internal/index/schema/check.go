@@ -63,6 +63,7 @@ func (c *Command) Check() error {
 		node := c.GetReportNode()
 		return cmp.Or(checkRange("node_count", node.NodeCount, 1, maxNodeCount),
 			checkRange("node_index", node.NodeIndex, 0, node.NodeCount-1),
+			checkRange("continuous_clock_ms", node.ContinuousClockMs, 0, maxTimeMs), checkRange("step_ms", node.StepMs, 0, maxTimeMs),
 			checkRange("clock_ms", node.Report.GetClockMs(), 1, maxTimeMs), cmp.Or(node.Report.GetSettings(), &Settings{}).checkRanges())
 	case *Command_CollectLease:
 		return checkList("file_ids", c.GetCollectLease().FileIds, checkFileID)

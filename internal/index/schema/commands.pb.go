@@ -453,10 +453,13 @@ type ReportNode struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodeIndex uint32                 `protobuf:"varint,1,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	// The first report fixes it.
-	NodeCount     uint32      `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	Report        *NodeReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeCount uint32      `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	Report    *NodeReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// From cluster version 5 on: the wall time of a majority without step_ms, which no monotonic clock has measured.
+	ContinuousClockMs int64 `protobuf:"varint,4,opt,name=continuous_clock_ms,json=continuousClockMs,proto3" json:"continuous_clock_ms,omitempty"`
+	StepMs            int64 `protobuf:"varint,5,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportNode) Reset() {
@@ -508,6 +511,20 @@ func (x *ReportNode) GetReport() *NodeReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *ReportNode) GetContinuousClockMs() int64 {
+	if x != nil {
+		return x.ContinuousClockMs
+	}
+	return 0
+}
+
+func (x *ReportNode) GetStepMs() int64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
 }
 
 // RaiseVersion succeeds if the last report of every node supports the version.
@@ -2968,14 +2985,16 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\x0elow_water_mark\x18\x04 \x01(\x04R\flowWaterMark\x127\n" +
 	"\n" +
 	"operations\x18\x05 \x03(\v2\x17.smalti.index.OperationR\n" +
-	"operations\"|\n" +
+	"operations\"\xc5\x01\n" +
 	"\n" +
 	"ReportNode\x12\x1d\n" +
 	"\n" +
 	"node_index\x18\x01 \x01(\rR\tnodeIndex\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x120\n" +
-	"\x06report\x18\x03 \x01(\v2\x18.smalti.index.NodeReportR\x06report\"7\n" +
+	"\x06report\x18\x03 \x01(\v2\x18.smalti.index.NodeReportR\x06report\x12.\n" +
+	"\x13continuous_clock_ms\x18\x04 \x01(\x03R\x11continuousClockMs\x12\x17\n" +
+	"\astep_ms\x18\x05 \x01(\x03R\x06stepMs\"7\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"D\n" +
 	"\fCollectLease\x12\x19\n" +

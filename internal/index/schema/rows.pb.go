@@ -213,7 +213,7 @@ func (x Checksum_Algorithm) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checksum_Algorithm.Descriptor instead.
 func (Checksum_Algorithm) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Upload_Phase int32
@@ -277,7 +277,7 @@ func (x Upload_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Upload_Phase.Descriptor instead.
 func (Upload_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // State is the one row that every command rewrites.
@@ -307,6 +307,8 @@ type State struct {
 	IsLoading bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// From cluster version 5 on: a resumable upload has started the history, and no bucket was created or loaded since.
 	HasHadNoBucket bool `protobuf:"varint,22,opt,name=has_had_no_bucket,json=hasHadNoBucket,proto3" json:"has_had_no_bucket,omitempty"`
+	// From cluster version 5 on. Until a report sets it, objects and uploads expire by the log time.
+	ExpiryClock *ExpiryClock `protobuf:"bytes,40,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	// From cluster version 5 on: a file id that an upload reports after this log time stays in ListFinishedUploads
 	// for resumable_expiry_ms. It moves at the raise of the version, at a restore, and when that setting grows.
 	RetentionStartTimeMs int64 `protobuf:"varint,23,opt,name=retention_start_time_ms,json=retentionStartTimeMs,proto3" json:"retention_start_time_ms,omitempty"`
@@ -444,6 +446,13 @@ func (x *State) GetHasHadNoBucket() bool {
 	return false
 }
 
+func (x *State) GetExpiryClock() *ExpiryClock {
+	if x != nil {
+		return x.ExpiryClock
+	}
+	return nil
+}
+
 func (x *State) GetRetentionStartTimeMs() int64 {
 	if x != nil {
 		return x.RetentionStartTimeMs
@@ -454,6 +463,69 @@ func (x *State) GetRetentionStartTimeMs() int64 {
 func (x *State) GetRemovedEmptyObjectCount() uint64 {
 	if x != nil {
 		return x.RemovedEmptyObjectCount
+	}
+	return 0
+}
+
+// ExpiryClock omits a forward step of the nodes' clocks until that has persisted for a day.
+type ExpiryClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It never decreases.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// If not 0, it is added to time_ms once that reaches confirmation_time_ms.
+	PendingStepMs      int64 `protobuf:"varint,2,opt,name=pending_step_ms,json=pendingStepMs,proto3" json:"pending_step_ms,omitempty"`
+	ConfirmationTimeMs int64 `protobuf:"varint,3,opt,name=confirmation_time_ms,json=confirmationTimeMs,proto3" json:"confirmation_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ExpiryClock) Reset() {
+	*x = ExpiryClock{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryClock) ProtoMessage() {}
+
+func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
+func (*ExpiryClock) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExpiryClock) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ExpiryClock) GetPendingStepMs() int64 {
+	if x != nil {
+		return x.PendingStepMs
+	}
+	return 0
+}
+
+func (x *ExpiryClock) GetConfirmationTimeMs() int64 {
+	if x != nil {
+		return x.ConfirmationTimeMs
 	}
 	return 0
 }
@@ -470,7 +542,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[1]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +554,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[1]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +567,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeReport) GetClockMs() int64 {
@@ -535,7 +607,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[2]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +619,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[2]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +632,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetLeaseDurationMs() int64 {
@@ -610,7 +682,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[3]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +694,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[3]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +707,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hold) GetId() uint64 {
@@ -669,7 +741,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[4]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +753,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[4]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +766,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pair) GetKey() string {
@@ -731,7 +803,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[5]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +815,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[5]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +828,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -831,7 +903,7 @@ type BucketName struct {
 
 func (x *BucketName) Reset() {
 	*x = BucketName{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[6]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +915,7 @@ func (x *BucketName) String() string {
 func (*BucketName) ProtoMessage() {}
 
 func (x *BucketName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[6]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +928,7 @@ func (x *BucketName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketName.ProtoReflect.Descriptor instead.
 func (*BucketName) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BucketName) GetBucketId() uint64 {
@@ -877,7 +949,7 @@ type BucketConfig struct {
 
 func (x *BucketConfig) Reset() {
 	*x = BucketConfig{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[7]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +961,7 @@ func (x *BucketConfig) String() string {
 func (*BucketConfig) ProtoMessage() {}
 
 func (x *BucketConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[7]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +974,7 @@ func (x *BucketConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfig.ProtoReflect.Descriptor instead.
 func (*BucketConfig) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BucketConfig) GetCorsRules() []*CorsRule {
@@ -940,7 +1012,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[8]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1024,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[8]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1037,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1036,7 +1108,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[9]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1120,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[9]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1133,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -1180,7 +1252,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[10]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1264,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[10]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1277,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1268,7 +1340,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[11]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1352,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[11]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1365,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Credential) GetAccessKeyId() string {
@@ -1322,7 +1394,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[12]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1406,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[12]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1419,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checksum) GetAlgorithm() Checksum_Algorithm {
@@ -1382,7 +1454,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[13]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1466,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[13]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1479,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Metadata) GetContentType() []byte {
@@ -1447,7 +1519,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[14]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1531,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[14]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1544,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Object) GetVersion() uint64 {
@@ -1581,7 +1653,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[15]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1665,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[15]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1678,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Upload) GetId() []byte {
@@ -1717,7 +1789,7 @@ type MultipartTarget struct {
 
 func (x *MultipartTarget) Reset() {
 	*x = MultipartTarget{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[16]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1801,7 @@ func (x *MultipartTarget) String() string {
 func (*MultipartTarget) ProtoMessage() {}
 
 func (x *MultipartTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[16]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1814,7 @@ func (x *MultipartTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartTarget.ProtoReflect.Descriptor instead.
 func (*MultipartTarget) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MultipartTarget) GetBucketId() uint64 {
@@ -1806,7 +1878,7 @@ type ResumableTarget struct {
 
 func (x *ResumableTarget) Reset() {
 	*x = ResumableTarget{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[17]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1890,7 @@ func (x *ResumableTarget) String() string {
 func (*ResumableTarget) ProtoMessage() {}
 
 func (x *ResumableTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[17]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1903,7 @@ func (x *ResumableTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumableTarget.ProtoReflect.Descriptor instead.
 func (*ResumableTarget) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResumableTarget) GetLength() uint64 {
@@ -1876,7 +1948,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[18]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1960,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[18]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1973,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Content) GetFileId() []byte {
@@ -1946,7 +2018,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[19]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2030,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[19]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2043,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -2025,7 +2097,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[20]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2109,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[20]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2122,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetNonce() uint64 {
@@ -2113,7 +2185,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2197,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[21]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2210,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fence) GetSequence() uint64 {
@@ -2189,7 +2261,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2273,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[22]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2286,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Attempt) GetInvocationId() uint64 {
@@ -2242,7 +2314,7 @@ type RetryList struct {
 
 func (x *RetryList) Reset() {
 	*x = RetryList{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2326,7 @@ func (x *RetryList) String() string {
 func (*RetryList) ProtoMessage() {}
 
 func (x *RetryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2339,7 @@ func (x *RetryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryList.ProtoReflect.Descriptor instead.
 func (*RetryList) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetryList) GetAttempts() []*Attempt {
@@ -2299,7 +2371,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2383,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2396,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetStatus() Status {
@@ -2401,7 +2473,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2485,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2498,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OperationResult) GetStatus() Status {
@@ -2496,7 +2568,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xf2\x04\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xb0\x05\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2514,9 +2586,14 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\aload_id\x18\x14 \x01(\x06R\x06loadId\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x15 \x01(\bR\tisLoading\x12)\n" +
-	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\x125\n" +
+	"\x11has_had_no_bucket\x18\x16 \x01(\bR\x0ehasHadNoBucket\x12<\n" +
+	"\fexpiry_clock\x18( \x01(\v2\x19.smalti.index.ExpiryClockR\vexpiryClock\x125\n" +
 	"\x17retention_start_time_ms\x18\x17 \x01(\x03R\x14retentionStartTimeMs\x12;\n" +
-	"\x1aremoved_empty_object_count\x18\x1e \x01(\x04R\x17removedEmptyObjectCount\"\x8b\x01\n" +
+	"\x1aremoved_empty_object_count\x18\x1e \x01(\x04R\x17removedEmptyObjectCount\"\x80\x01\n" +
+	"\vExpiryClock\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12&\n" +
+	"\x0fpending_step_ms\x18\x02 \x01(\x03R\rpendingStepMs\x120\n" +
+	"\x14confirmation_time_ms\x18\x03 \x01(\x03R\x12confirmationTimeMs\"\x8b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12.\n" +
@@ -2768,74 +2845,76 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_index_schema_rows_proto_goTypes = []any{
 	(Status)(0),              // 0: smalti.index.Status
 	(Checksum_Algorithm)(0),  // 1: smalti.index.Checksum.Algorithm
 	(Upload_Phase)(0),        // 2: smalti.index.Upload.Phase
 	(*State)(nil),            // 3: smalti.index.State
-	(*NodeReport)(nil),       // 4: smalti.index.NodeReport
-	(*Settings)(nil),         // 5: smalti.index.Settings
-	(*Hold)(nil),             // 6: smalti.index.Hold
-	(*Pair)(nil),             // 7: smalti.index.Pair
-	(*Bucket)(nil),           // 8: smalti.index.Bucket
-	(*BucketName)(nil),       // 9: smalti.index.BucketName
-	(*BucketConfig)(nil),     // 10: smalti.index.BucketConfig
-	(*CorsRule)(nil),         // 11: smalti.index.CorsRule
-	(*LifecycleRule)(nil),    // 12: smalti.index.LifecycleRule
-	(*AccessKey)(nil),        // 13: smalti.index.AccessKey
-	(*Credential)(nil),       // 14: smalti.index.Credential
-	(*Checksum)(nil),         // 15: smalti.index.Checksum
-	(*Metadata)(nil),         // 16: smalti.index.Metadata
-	(*Object)(nil),           // 17: smalti.index.Object
-	(*Upload)(nil),           // 18: smalti.index.Upload
-	(*MultipartTarget)(nil),  // 19: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil),  // 20: smalti.index.ResumableTarget
-	(*Content)(nil),          // 21: smalti.index.Content
-	(*Part)(nil),             // 22: smalti.index.Part
-	(*Lease)(nil),            // 23: smalti.index.Lease
-	(*Fence)(nil),            // 24: smalti.index.Fence
-	(*Attempt)(nil),          // 25: smalti.index.Attempt
-	(*RetryList)(nil),        // 26: smalti.index.RetryList
-	(*Result)(nil),           // 27: smalti.index.Result
-	(*OperationResult)(nil),  // 28: smalti.index.OperationResult
-	(*history.Position)(nil), // 29: smalti.history.Position
+	(*ExpiryClock)(nil),      // 4: smalti.index.ExpiryClock
+	(*NodeReport)(nil),       // 5: smalti.index.NodeReport
+	(*Settings)(nil),         // 6: smalti.index.Settings
+	(*Hold)(nil),             // 7: smalti.index.Hold
+	(*Pair)(nil),             // 8: smalti.index.Pair
+	(*Bucket)(nil),           // 9: smalti.index.Bucket
+	(*BucketName)(nil),       // 10: smalti.index.BucketName
+	(*BucketConfig)(nil),     // 11: smalti.index.BucketConfig
+	(*CorsRule)(nil),         // 12: smalti.index.CorsRule
+	(*LifecycleRule)(nil),    // 13: smalti.index.LifecycleRule
+	(*AccessKey)(nil),        // 14: smalti.index.AccessKey
+	(*Credential)(nil),       // 15: smalti.index.Credential
+	(*Checksum)(nil),         // 16: smalti.index.Checksum
+	(*Metadata)(nil),         // 17: smalti.index.Metadata
+	(*Object)(nil),           // 18: smalti.index.Object
+	(*Upload)(nil),           // 19: smalti.index.Upload
+	(*MultipartTarget)(nil),  // 20: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil),  // 21: smalti.index.ResumableTarget
+	(*Content)(nil),          // 22: smalti.index.Content
+	(*Part)(nil),             // 23: smalti.index.Part
+	(*Lease)(nil),            // 24: smalti.index.Lease
+	(*Fence)(nil),            // 25: smalti.index.Fence
+	(*Attempt)(nil),          // 26: smalti.index.Attempt
+	(*RetryList)(nil),        // 27: smalti.index.RetryList
+	(*Result)(nil),           // 28: smalti.index.Result
+	(*OperationResult)(nil),  // 29: smalti.index.OperationResult
+	(*history.Position)(nil), // 30: smalti.history.Position
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
-	4,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
-	5,  // 1: smalti.index.State.settings:type_name -> smalti.index.Settings
-	6,  // 2: smalti.index.State.holds:type_name -> smalti.index.Hold
-	5,  // 3: smalti.index.NodeReport.settings:type_name -> smalti.index.Settings
-	11, // 4: smalti.index.BucketConfig.cors_rules:type_name -> smalti.index.CorsRule
-	12, // 5: smalti.index.BucketConfig.lifecycle_rules:type_name -> smalti.index.LifecycleRule
-	7,  // 6: smalti.index.BucketConfig.tags:type_name -> smalti.index.Pair
-	7,  // 7: smalti.index.LifecycleRule.tags:type_name -> smalti.index.Pair
-	1,  // 8: smalti.index.Checksum.algorithm:type_name -> smalti.index.Checksum.Algorithm
-	7,  // 9: smalti.index.Metadata.headers:type_name -> smalti.index.Pair
-	15, // 10: smalti.index.Object.checksum:type_name -> smalti.index.Checksum
-	16, // 11: smalti.index.Object.metadata:type_name -> smalti.index.Metadata
-	7,  // 12: smalti.index.Object.tags:type_name -> smalti.index.Pair
-	2,  // 13: smalti.index.Upload.phase:type_name -> smalti.index.Upload.Phase
-	19, // 14: smalti.index.Upload.multipart:type_name -> smalti.index.MultipartTarget
-	20, // 15: smalti.index.Upload.resumable:type_name -> smalti.index.ResumableTarget
-	17, // 16: smalti.index.Upload.completed_object:type_name -> smalti.index.Object
-	16, // 17: smalti.index.MultipartTarget.metadata:type_name -> smalti.index.Metadata
-	7,  // 18: smalti.index.MultipartTarget.tags:type_name -> smalti.index.Pair
-	15, // 19: smalti.index.MultipartTarget.checksum:type_name -> smalti.index.Checksum
-	16, // 20: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
-	15, // 21: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
-	21, // 22: smalti.index.Part.content:type_name -> smalti.index.Content
-	25, // 23: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
-	0,  // 24: smalti.index.Result.status:type_name -> smalti.index.Status
-	29, // 25: smalti.index.Result.position:type_name -> smalti.history.Position
-	28, // 26: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 27: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	17, // 28: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
+	6,  // 1: smalti.index.State.settings:type_name -> smalti.index.Settings
+	7,  // 2: smalti.index.State.holds:type_name -> smalti.index.Hold
+	4,  // 3: smalti.index.State.expiry_clock:type_name -> smalti.index.ExpiryClock
+	6,  // 4: smalti.index.NodeReport.settings:type_name -> smalti.index.Settings
+	12, // 5: smalti.index.BucketConfig.cors_rules:type_name -> smalti.index.CorsRule
+	13, // 6: smalti.index.BucketConfig.lifecycle_rules:type_name -> smalti.index.LifecycleRule
+	8,  // 7: smalti.index.BucketConfig.tags:type_name -> smalti.index.Pair
+	8,  // 8: smalti.index.LifecycleRule.tags:type_name -> smalti.index.Pair
+	1,  // 9: smalti.index.Checksum.algorithm:type_name -> smalti.index.Checksum.Algorithm
+	8,  // 10: smalti.index.Metadata.headers:type_name -> smalti.index.Pair
+	16, // 11: smalti.index.Object.checksum:type_name -> smalti.index.Checksum
+	17, // 12: smalti.index.Object.metadata:type_name -> smalti.index.Metadata
+	8,  // 13: smalti.index.Object.tags:type_name -> smalti.index.Pair
+	2,  // 14: smalti.index.Upload.phase:type_name -> smalti.index.Upload.Phase
+	20, // 15: smalti.index.Upload.multipart:type_name -> smalti.index.MultipartTarget
+	21, // 16: smalti.index.Upload.resumable:type_name -> smalti.index.ResumableTarget
+	18, // 17: smalti.index.Upload.completed_object:type_name -> smalti.index.Object
+	17, // 18: smalti.index.MultipartTarget.metadata:type_name -> smalti.index.Metadata
+	8,  // 19: smalti.index.MultipartTarget.tags:type_name -> smalti.index.Pair
+	16, // 20: smalti.index.MultipartTarget.checksum:type_name -> smalti.index.Checksum
+	17, // 21: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
+	16, // 22: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
+	22, // 23: smalti.index.Part.content:type_name -> smalti.index.Content
+	26, // 24: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
+	0,  // 25: smalti.index.Result.status:type_name -> smalti.index.Status
+	30, // 26: smalti.index.Result.position:type_name -> smalti.history.Position
+	29, // 27: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 28: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	18, // 29: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }
@@ -2843,15 +2922,15 @@ func file_internal_index_schema_rows_proto_init() {
 	if File_internal_index_schema_rows_proto != nil {
 		return
 	}
-	file_internal_index_schema_rows_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_index_schema_rows_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_index_schema_rows_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_rows_proto_rawDesc), len(file_internal_index_schema_rows_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
