@@ -432,6 +432,8 @@ type ImportPart struct {
 	Deleted   []uint64               `protobuf:"fixed64,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// The lowest key that was not granted, or fileid.KeyLimit after a recovery.
 	NextKey uint32 `protobuf:"varint,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// Set with the bitmaps. The disks of all replicas are declared lost, and there is no stripe, so no further delete can reach the part.
+	IsLost bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// Set with the bitmaps.
 	ExpiryMarks   []*ExpiryMark `protobuf:"bytes,50,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -501,6 +503,13 @@ func (x *ImportPart) GetNextKey() uint32 {
 		return x.NextKey
 	}
 	return 0
+}
+
+func (x *ImportPart) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 func (x *ImportPart) GetExpiryMarks() []*ExpiryMark {
@@ -1083,14 +1092,15 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\x12A\n" +
 	"\rprivate_class\x18\t \x01(\v2\x1c.smalti.protocol.VolumeClassR\fprivateClass\x12(\n" +
 	"\x10is_map_persisted\x18\n" +
-	" \x01(\bR\x0eisMapPersisted\"\xcf\x01\n" +
+	" \x01(\bR\x0eisMapPersisted\"\xe8\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\x12>\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\x12\x17\n" +
+	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12>\n" +
 	"\fexpiry_marks\x182 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xa1\x06\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +

@@ -378,6 +378,16 @@ func (m *ImportPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NextKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextKey))
 		i--
@@ -1021,6 +1031,9 @@ func (m *ImportPart) SizeVT() (n int) {
 	}
 	if m.NextKey != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextKey))
+	}
+	if m.IsLost {
+		n += 2
 	}
 	if len(m.ExpiryMarks) > 0 {
 		for _, e := range m.ExpiryMarks {
@@ -2160,6 +2173,26 @@ func (m *ImportPart) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)
@@ -4293,6 +4326,26 @@ func (m *ImportPart) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)

@@ -184,7 +184,7 @@ func (s *Service) countReachableReplicas(id uint32) (replicaCount int) {
 
 // persistMap returns once two disks have a published map in their catalogs. Only then may the previous map be
 // deleted, and the old cluster's copy, because a rebuild finds the map through the catalogs. After the cutover that
-// holds for each import volume, so whichever a rebuild finds and confirms names the last map.
+// holds for each import volume that is not lost, so whichever a rebuild finds and confirms names the last map.
 func (s *Service) persistMap(ctx context.Context, request *protocol.ChangeImportRequest) error {
 	mapPart, _ := protocol.UnpackFile(request.MapFile)
 	persist := func(part uint32) error {
@@ -194,7 +194,7 @@ func (s *Service) persistMap(ctx context.Context, request *protocol.ChangeImport
 	group.Go(func() error { return persist(mapPart) })
 	state, parts := s.config.State.GetImport(request.Source)
 	for _, part := range parts {
-		if state.IsSwitched && part.ID != mapPart {
+		if state.IsSwitched && part.ID != mapPart && !s.isPartLost(part.ID) {
 			group.Go(func() error {
 				if err := persist(part.ID); s.config.State.Volume(part.ID) != nil {
 					return err

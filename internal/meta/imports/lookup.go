@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
@@ -11,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -30,6 +32,7 @@ func (s *Service) serveLookupImport(ctx context.Context, request *protocol.Looku
 	}
 	for _, part := range response.Parts {
 		if request.IncludesBitmaps {
+			part.IsLost = s.isPartLost(part.Volume)
 			states, _ := s.config.State.GetFileStates(part.Volume, 0) // An import volume that was just dropped has no files.
 			part.Committed, part.Deleted, part.ExpiryMarks = states.GetCommitted(), states.GetDeleted(), states.GetVolume().GetExpiryMarks()
 		}
@@ -45,6 +48,14 @@ func (s *Service) serveLookupImport(ctx context.Context, request *protocol.Looku
 		err = s.addRecordedDeletes(request, response)
 	}
 	return response, err
+}
+
+// isPartLost returns protocol.ImportPart.IsLost.
+func (s *Service) isPartLost(id uint32) bool {
+	part := s.config.State.Volume(id)
+	return part != nil && part.Stripe == nil && !slices.ContainsFunc(part.Replicas, func(replica metadata.ReplicaPlacement) bool {
+		return !s.config.State.IsDiskLost(replica.Server, replica.Disk)
+	})
 }
 
 func (s *Service) addRecordedDeletes(request *protocol.LookupImportRequest, response *protocol.LookupImportResponse) error {

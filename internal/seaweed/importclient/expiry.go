@@ -68,6 +68,7 @@ func (s *Session) loadExpiries(parts []*protocol.ImportPart) {
 func (s *Session) supersedesExpiringFile(key uint64, cookie uint32) bool {
 	s.mutex.Lock()
 	previous, _ := s.findLocked(key)
+	previous.File, previous.Superseded = s.omitLostFile(previous.File), s.omitLostFile(previous.Superseded)
 	supersedes := s.isSwitched && previous.Cookie == cookie
 	s.mutex.Unlock()
 	return supersedes && (s.writer.hasExpiry(previous.File) || s.writer.hasExpiry(previous.Superseded))

@@ -59,7 +59,9 @@ type Session struct {
 	entries    []needlemap.Entry
 	changes    map[uint64]needlemap.Entry
 	tombstones tombstones
-	progress   []byte
+	// lostParts are those with ImportPart.IsLost when the session was opened. tombstones has all their deletes.
+	lostParts []uint32
+	progress  []byte
 	// isSwitched is set from the start of the commit that switches the volume.
 	isSwitched bool
 	isDirty    bool
@@ -112,6 +114,11 @@ func (s *Session) load(ctx context.Context) error {
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
 	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
 	s.loadExpiries(response.Parts)
+	for _, part := range response.Parts {
+		if part.IsLost {
+			s.lostParts = append(s.lostParts, part.Volume)
+		}
+	}
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && s.mapFile != 0 {
 		// The last session may have ended before its map reached the catalogs.
@@ -279,12 +286,32 @@ func (s *Session) Save(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous, _ := s.findLocked(key); s.isSwitched && previous.Cookie == cookie {
-		entry.Superseded = cmp.Or(previous.Superseded, previous.File)
+		entry.Superseded = cmp.Or(s.omitLostFile(previous.Superseded), s.omitLostFile(previous.File))
 	}
 	s.putLocked(entry)
 	s.unpublishedBytes += content.Size()
 	s.unpublishedCount++
 	return info, nil
+}
+
+// omitLostFile returns 0 instead of a file in a lost part, whose drop will count as its delete.
+func (s *Session) omitLostFile(file uint64) uint64 {
+	if part, _ := protocol.UnpackFile(file); slices.Contains(s.lostParts, part) {
+		return 0
+	}
+	return file
+}
+
+// NeedsCopy reports whether key is live, and gets 503 until it is saved again, because a lost part has one of its files.
+func (s *Session) NeedsCopy(key uint64) bool {
+	if len(s.lostParts) == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry, _ := s.findLocked(key)
+	hasLostFile := s.omitLostFile(entry.File) != entry.File || s.omitLostFile(entry.Superseded) != entry.Superseded
+	return hasLostFile && s.tombstones.describe(entry).State == Live
 }
 
 // IsDeleted reports whether an id is known to be deleted through this cluster.

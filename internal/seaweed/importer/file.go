@@ -127,9 +127,10 @@ func (f *file) getNameChecksum() uint32 { return crc32.Checksum([]byte(f.Name), 
 func (p *pass) importFile(ctx context.Context, f *file) error {
 	// The type, the time or the expiry may be all that an overwrite changes.
 	held, isOverwrite := f.held, f.version.hasHigherCounts(f.held.stamp)
-	changesExpiry := held.IsLive && p.changesExpiry(f)
+	changesExpiry, needsCopy := held.IsLive && p.changesExpiry(f), p.session.NeedsCopy(f.Key)
 	f.version.Checksum, f.version.NameChecksum, f.version.IsManifest = held.Checksum, f.getNameChecksum(), f.IsManifest()
-	if held.IsLive && !isOverwrite && !changesExpiry && f.StatesChecksum(held.Checksum) && f.getVote() == held.getVote() {
+	needsUpload := isOverwrite || changesExpiry || needsCopy
+	if held.IsLive && !needsUpload && f.StatesChecksum(held.Checksum) && f.getVote() == held.getVote() {
 		p.confirmHeldVersion(f)
 		return nil
 	}
@@ -137,7 +138,8 @@ func (p *pass) importFile(ctx context.Context, f *file) error {
 	switch isEqual := held.IsLive && f.getVote() == held.getVote(); {
 	case err != nil:
 		return err
-	case isEqual && isOverwrite:
+	case isEqual && (isOverwrite || needsCopy):
+		f.isDisputed = needsCopy // The held version does not replace a refused one.
 		return p.saveFile(ctx, f, size)
 	case isEqual && changesExpiry:
 		return p.replaceExpiry(ctx, f, size)

@@ -251,10 +251,17 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 	for _, key := range slices.Sorted(maps.Keys(p.refusals)) {
 		p.Report(p.refusals[key].event)
 	}
+	lostCount := 0
 	for held := range p.session.Entries() {
 		if held.State == importclient.Live {
 			result.FileCount++
 		}
+		if p.session.NeedsCopy(held.Key) {
+			lostCount++
+		}
+	}
+	if lostCount > 0 {
+		p.Report(Warning{Volume: volumeID, Cause: fmt.Sprintf("%d files are still in a lost import volume; import the other replicas before its waiver", lostCount)})
 	}
 	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), p.copyCount, 0
 	for _, name := range p.history.FinalReplicas {
@@ -266,7 +273,7 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 	case p.isDryRun():
 		result.State = StateChecked
 	case p.session.IsSwitched():
-		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals)+p.conflicts.keyCount == 0
+		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals)+p.conflicts.keyCount+lostCount == 0
 	default:
 		result.State = StateCopied
 	}

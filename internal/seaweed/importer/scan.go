@@ -57,6 +57,8 @@ func (p *pass) listChanges(r replica) (changes []format.Entry, size int64) {
 func (p *pass) isChange(r replica, entry format.Entry) bool {
 	if entry.IsSuperseded {
 		return false
+	} else if p.session.NeedsCopy(entry.Key) {
+		return true
 	}
 	held := p.findHeldVersion(entry.Key)
 	return !held.isListed() || newStamp(r.Replica, entry).hasHigherCounts(held.stamp) || held.IsLive && p.dropsHeldExpiry(entry.Key)
