@@ -85,7 +85,7 @@ func (c *rangeCopy) tolerateOutage(id uint32, cause error, isOutdated bool) erro
 		return cause
 	}
 	if c.unavailable.addVolume(id, cause, isOutdated) > maxUnavailableVolumeCount {
-		return fmt.Errorf("over %d volumes are unavailable, so the backup has stopped: %v", maxUnavailableVolumeCount, cause)
+		return fmt.Errorf("over %d volumes are unavailable, so the backup has stopped: %w", maxUnavailableVolumeCount, cause)
 	}
 	return nil
 }
