@@ -16,8 +16,6 @@
 
 The guarantees describe one running cluster. None of these limits breaks one.
 
-- **Overlapping runs need `If-None-Match`.** A run lists the manifests just before it creates its own, and reads that back. So in a store that ignores the header, two runs must commit within one request's time to damage the backup.
-  Closing that window needs consensus on plain objects, or a lock in the cluster; neither was built.
 - **A file that is saved and deleted between two runs is in no backup.** It is deleted, so no promise covers it.
 - **A restore undoes the deletes since the last backup, unless they are listed.** The backup is the same whether or not a client has deleted a file after it, and the site that knew is lost. So the restore needs `--accept-loss`.
 - **`--deleted-since` saves too many files, and again in a repetition.** Each gets a new id, and the deleted id keeps its 404. An object returns only under an unused name, and only on that command.

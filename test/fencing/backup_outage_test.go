@@ -14,6 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func (c *cluster) requireBackupWithOutage(config capture.Config) *repository.Manifest {
@@ -103,9 +104,23 @@ func TestBackupKeepsACutoverWhoseNewMapIsUnavailable(t *testing.T) {
 		c.requireBackup(config)
 		importFile(3)
 		c.replaceAllServers()
-		manifest, err := c.runBackup(config)
-		require.ErrorContains(c.t, err, "the backup is not complete")
-		require.Nil(c.t, manifest)
+		availableVolume := c.parseVolume(c.saveFiles(1)[0])
+		_, err := c.runBackup(config)
+		require.Error(c.t, err)
+
+		backups, err := repository.Open(c.t.Context(), config.Target, config.Key)
+		require.NoError(c.t, err)
+		manifest, err := backups.ReadLastManifest(c.t.Context())
+		require.NoError(c.t, err)
+		state, err := backups.ReadImportState(c.t.Context(), repository.GroupImportVolumes(manifest.Volumes)[sourceWithPart])
+		require.NoError(c.t, err)
+		_, hasMap, err := backups.ReadMap(c.t.Context(), manifest, state)
+		require.NoError(c.t, err)
+		require.True(c.t, hasMap)
+		const title = "An unavailable import volume can keep a backup from completing"
+		knownbug.ExpectFailure(c.t, title, "lacks the available file", func(t require.TestingT) {
+			require.NotZero(t, manifest.FindVolume(availableVolume).GetLiveCount(), "the last manifest lacks the available file")
+		})
 	})
 }
 

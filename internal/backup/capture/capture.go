@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 		return manifest, checkComplete(manifest)
 	}
 	if b.previous != nil {
-		if err := b.repository.CleanUp(ctx, b.previous); err != nil {
+		if err := b.repository.CleanUp(ctx, b.previous); err != nil && !errors.Is(err, repository.ErrContested) {
 			return nil, err
 		}
 	}

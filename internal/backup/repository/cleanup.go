@@ -16,6 +16,7 @@ const maxConcurrentCleanups = 32
 
 // CleanUp deletes the objects that the committed manifest no longer needs. It does nothing if it has finished before.
 // Until it has, the previous manifest and the objects of the runs remain, so it may be interrupted.
+// After ErrContested, the cleanup of the next generation does its work.
 func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 	runNames, runGenerations, runErr := r.listFinishedRuns(ctx, manifest.Generation)
 	manifestNames, err := r.listNames(ctx, manifestDirectory)
@@ -24,6 +25,9 @@ func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 		return name == currentName || name > currentName && !strings.HasPrefix(name, currentName)
 	})
 	if err := cmp.Or(runErr, err); err != nil || len(runNames)+len(manifestNames) == 0 {
+		return err
+	}
+	if err := r.checkUncontested(ctx, manifest, runNames); err != nil {
 		return err
 	}
 	previous := new(Manifest)
@@ -38,8 +42,9 @@ func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 	for _, generation := range slices.Compact(append(runGenerations, manifest.Generation)) {
 		directories = append(directories, formatDataDirectory(generation))
 	}
-	// Only a listing finds the segments of a damaged record.
-	if hasDamagedRecord || manifest.FullCleanupTimeMs == manifest.StartTimeMs {
+	// Only a listing finds the segments of a damaged record, and the objects that a contested generation has replaced.
+	followsContest := slices.ContainsFunc(manifestNames, func(name string) bool { return name < formatManifestName(manifest.Generation-1) })
+	if hasDamagedRecord || followsContest || manifest.FullCleanupTimeMs == manifest.StartTimeMs {
 		directories = []string{dataDirectory}
 	}
 	for _, directory := range directories {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,16 @@ const (
 
 // ErrSuperseded means that another process has committed the generation, or one after the generation that is being read.
 var ErrSuperseded = errors.New("another backup to this target has completed meanwhile")
+
+// ErrContested means that another process may still replace the manifest of the generation, so that both need their objects.
+var ErrContested = errors.New("another run has tried to commit it too, and the store ignores If-None-Match, so either may be the backup")
+
+// commitPrefix starts the name of the object with which a run announces its commit.
+const commitPrefix = "commit-"
+
+func formatCommitName(manifest *Manifest) string {
+	return fmt.Sprintf("%s%s%016x", formatRunDirectory(manifest.Generation), commitPrefix, manifest.RunId)
+}
 
 func formatManifestName(generation uint64) string {
 	return fmt.Sprintf("%s%010d", manifestDirectory, generation)
@@ -79,15 +90,45 @@ func (r *Repository) Commit(ctx context.Context, manifest *Manifest) error {
 	if err != nil {
 		return err
 	}
+	// Either the check below sees the manifest of another run, or the cleanup of that run sees this object.
+	if err := r.target.Put(ctx, formatCommitName(manifest), nil); err != nil {
+		return err
+	}
 	// The manifest of an earlier generation is deleted, so its name alone excludes no process that has paused for long.
 	if last, err := r.FindLastGeneration(ctx); err != nil || last >= manifest.Generation {
 		return cmp.Or(err, ErrSuperseded)
+	}
+	if err := r.checkHeader(ctx); err != nil {
+		return err
 	}
 	if err := r.target.Create(ctx, name, data); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if committed, err := r.ReadLastManifest(ctx); err != nil || committed.RunId != manifest.RunId {
 		return cmp.Or(err, ErrSuperseded)
+	}
+	return nil
+}
+
+// checkHeader fails if a simultaneous first run has replaced the header, and thereby the key, in a store that ignores If-None-Match.
+func (r *Repository) checkHeader(ctx context.Context) error {
+	var stored header
+	encoded, err := r.target.Get(ctx, headerName)
+	if err == nil && (json.Unmarshal(encoded, &stored) != nil || stored.ID != r.header.ID) {
+		return fmt.Errorf("%s has changed during the backup", headerName)
+	}
+	return err
+}
+
+// checkUncontested fails with ErrContested if another run can overwrite manifest. runNames was listed after its commit.
+func (r *Repository) checkUncontested(ctx context.Context, manifest *Manifest, runNames []string) error {
+	for _, name := range runNames {
+		isCommit := strings.HasPrefix(name, formatRunDirectory(manifest.Generation)+commitPrefix) && !strings.HasSuffix(name, target.TemporarySuffix)
+		if isCommit && name != formatCommitName(manifest) {
+			if err := r.target.Create(ctx, name, nil); !errors.Is(err, fs.ErrExist) {
+				return cmp.Or(err, ErrContested)
+			}
+		}
 	}
 	return nil
 }
