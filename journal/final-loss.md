@@ -16,7 +16,7 @@ that only lost disks have, so it relies on volumes answering 503 until two repli
 | Fence by the recovery count of the last declaration | A prototype of a few lines ended both import bugs. It cannot fence in a cluster that was never rebuilt. It remains for declarations by 0.3.0, whose count serves as a small epoch |
 | A deny list of disks | It misses disks that no record names, and backups of surviving disks. The metadata also forgets a missing disk once its replicas are replaced |
 | Epochs that reach the disks with every position | Rejected by reasoning. A partitioned server that heals between two steps needs no registration, so its listed disks would take the epoch and pass the next rebuild. Now a disk gets an epoch only from a call that names it with its grant |
-| Epochs that count from 1 | An interrupted declaration that the log then loses leaves epoch 1 on a disk, which the next declaration reuses. Epochs now start from the recovery count and the time. A clock that steps back across a restore of the metadata can still repeat one; the listed disks are then kept from registering, but not from a later rebuild |
+| Epochs that count from 1 | An interrupted declaration that the log then loses leaves epoch 1 on a disk, which the next declaration reuses. Epochs now start from the recovery count and the time. A clock that steps back across a restore of the metadata can still repeat one, so each declaration also has a random id |
 | Two commands | A waiver could then precede the sync of the minimum, and a loss of the metadata would readmit the disks after it. A third command ends the declaration |
 | A server with only fenced disks registers with none | One code path less, but it would displace its own record. In a cluster of three, that record is the third replica of every new volume, so the return of a server would stop their creation |
 | Check the positions of lost disks as before | After a restore of the metadata they have seen lost commands, so their return would halt every node although the operator had given those commands up |

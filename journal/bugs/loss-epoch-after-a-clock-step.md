@@ -8,8 +8,9 @@
 
 **Fix.** Within one log, a higher epoch follows the minimum. So a source with a higher epoch and without that minimum is left out too.
 
-**Remaining.** Two such declarations get equal epochs if they begin in the same second of the clock, or if both clocks are behind an earlier declaration's. That needs a random id beside the epoch in every position, which was not attempted.
+Two such declarations get equal epochs if they begin in the same second of the clock, or if both clocks are behind an earlier declaration's. So each has a random id, which a surviving disk syncs with the epoch.
+A disk with the minimum epoch and another id is left out. If both declarations reached their minimum, the rebuild refuses, and names the two groups.
 
-**Test.** `TestRebuildExcludesADiskWithTheEpochOfADeclarationThatTheLogHasLost`, whose last assertion is expected to fail.
+**Test.** `TestRebuildExcludesADiskWithTheEpochOfADeclarationThatTheLogHasLost`, `TestRebuildRefusesTwoDeclarationsWithOneMinimumEpoch`.
 
-**Cost.** One more varint in the offer of a disk; not measured.
+**Cost.** One more varint in the offer of a disk, and 19 bytes in a position after a declaration; not measured.

@@ -47,7 +47,11 @@ func TestRebuildWithoutTwoReplicasServesNoDeletedFile(t *testing.T) {
 					c.send(http.MethodDelete, servers[2].address, deleted, "") // It takes effect without an acknowledgment.
 					c.acceptLoss(live)
 				} else {
-					c.recoverWith(servers[0].address, disks[0])
+					// Only the operator knows that the new servers have not replaced disks with the delete.
+					c.start(servers[0].address, disks[0]...)
+					time.Sleep(2 * time.Second)
+					c.wipeMetadataNodes(1, 2)
+					c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), UnusedAddresses: []string{"v4:1", "v5:1"}})
 				}
 				time.Sleep(repairTime)
 				holder := c.findServer(servers[2].address)

@@ -70,13 +70,27 @@ func TestRebuildDeniesTheFilesOfADroppedVolumeThatNoDiskRemembers(t *testing.T) 
 		c.sealAndCompact(id)
 		c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
 		time.Sleep(5 * time.Second)
-		c.replaceAllServers()
+		var inventory []string
+		for range servers {
+			inventory = append(inventory, c.startReady(c.newAddress(), newDisk()).address)
+		}
+		for _, s := range servers {
+			require.NoError(c.t, c.drainServer(s))
+		}
+		time.Sleep(3 * time.Minute)
+		for _, s := range servers {
+			c.powerOff(s)
+			c.waitUntil("the server is removed", func() bool {
+				_, err := protocol.RemoveServer.Call(c.t.Context(), c.admin, &protocol.RemoveServerRequest{Server: s.address})
+				return err == nil
+			})
+		}
 		c.saveFiles(1)
-		c.rebuildFromRunningServers()
 		time.Sleep(5 * time.Second)
-		c.expectKnown503("Deleted files of a dropped volume can get 503", http.StatusNotFound, id)
-		c.declareLoss()
-		c.waitForOnlyStatus(http.StatusNotFound, id)
+		c.wipeMetadataNodes(0, 1, 2)
+		c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: inventory})
+		time.Sleep(5 * time.Second)
+		require.Equal(c.t, []int{http.StatusNotFound}, c.listStatuses(id, c.listServers()...))
 	})
 }
 

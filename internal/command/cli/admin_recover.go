@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -20,6 +21,7 @@ type recoverCommand struct {
 	Yes         bool     `env:"-" help:"Replace the metadata, or declare the loss. Without it, the command prints what it found and changes nothing."`
 	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk, or if no log survives and all servers have restarted."`
 	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one, and --declare-loss none that may be restarting."`
+	Unused      []string `env:"-" placeholder:"HOST:PORT" help:"Addresses that this or an earlier inventory named, and that stand for no absent disk: mistyped ones, and those of new servers. The rebuild no longer waits for them."`
 	DeclareLoss bool     `env:"-" help:"Rebuild nothing. List the disks that are not in service and, with --yes, give them up permanently."`
 	KeepVolumes []uint32 `env:"-" placeholder:"VOLUME" help:"With --declare-loss: serve these volumes, although release 0.2.0 may have dropped them. The refusal lists them."`
 }
@@ -36,16 +38,27 @@ Examples:
     smalti admin recover --declare-loss --yes`
 }
 
-func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
-	request := new(protocol.PlanRecoveryRequest)
-	for _, text := range c.Absent {
+func parseServerAddresses(flagName string, values []string) (all []string, _ error) {
+	for _, text := range values {
 		addresses := extractServerAddresses(text)
 		if len(addresses) == 0 {
-			return fmt.Errorf("--absent: expected the HOST:PORT of a volume server, got %q", text)
+			return nil, fmt.Errorf("%s: expected the HOST:PORT of a volume server, got %q", flagName, text)
 		}
-		request.AbsentServers = append(request.AbsentServers, addresses...)
+		all = append(all, addresses...)
 	}
-	if c.DeclareLoss {
+	return all, nil
+}
+
+func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
+	absent, absentErr := parseServerAddresses("--absent", c.Absent)
+	unused, unusedErr := parseServerAddresses("--unused", c.Unused)
+	if err := errors.Join(absentErr, unusedErr); err != nil {
+		return err
+	}
+	request := &protocol.PlanRecoveryRequest{AbsentServers: absent, UnusedAddresses: unused}
+	if c.DeclareLoss && len(unused) > 0 {
+		return errors.New("--unused applies to a rebuild, and cannot be combined with --declare-loss")
+	} else if c.DeclareLoss {
 		return s.declareLoss(ctx, c.Yes, request.AbsentServers, c.KeepVolumes)
 	}
 	if c.Inventory != "" {
@@ -100,6 +113,10 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	var missing []string
 	if servers := plan.AbsentServers; len(servers) > 0 {
 		missing = append(missing, fmt.Sprintf("Volume servers that are absent or lack a disk: %d, last at %s.", len(servers), strings.Join(servers, ", ")))
+	}
+	if servers := plan.InventoryOnlyServers; len(servers) > 0 {
+		missing = append(missing, fmt.Sprintf("Only inventories have named %s, and no disk from before that has answered there. "+
+			"If an address is mistyped, or has had only a new server, name it with --unused.", strings.Join(servers, ", ")))
 	}
 	if sources := plan.ExcludedSources; len(sources) > 0 {
 		missing = append(missing, fmt.Sprintf("Sources that are not used, since their loss was declared: %s.", strings.Join(sources, ", ")))

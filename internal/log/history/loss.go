@@ -41,6 +41,11 @@ func (x *Position) IsFromLostDeclaration(minEpoch uint64) bool {
 	return hasSameRecoveryCount && x.GetLossEpoch() > minEpoch && x.GetRequiredLossEpoch() < minEpoch
 }
 
+// IsFromOtherDeclaration reports whether x, which may be nil, has epoch from another declaration than that with id. 0 is no id.
+func (x *Position) IsFromOtherDeclaration(epoch, id uint64) bool {
+	return x.GetLossEpoch() == epoch && id != 0 && x.GetLossId() != 0 && x.GetLossId() != id
+}
+
 // ComparePositions orders the successive positions of one holder. nil precedes all others.
 func ComparePositions(a, b *Position) int {
 	return cmp.Or(cmp.Compare(a.GetRecoveryCount(), b.GetRecoveryCount()), cmp.Compare(a.GetLength(), b.GetLength()), cmp.Compare(a.GetLossEpoch(), b.GetLossEpoch()))

@@ -54,6 +54,7 @@ func New(config Config) *Service {
 // Run confirms the history, and again after each lapse, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
+	s.tasks.Go(func() { s.runLateReleases(ctx) })
 	for ctx.Err() == nil {
 		lapsed := s.config.Log.Lapsed()
 		if !s.IsHistoryConfirmed() {

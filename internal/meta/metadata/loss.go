@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -47,14 +48,17 @@ func (s *State) ListAwaitedDisks() []*protocol.ListedServer {
 // GetMinLossEpoch returns LossRecord.MinEpoch.
 func (s *State) GetMinLossEpoch() uint64 { return s.current.Load().loss.Load().GetMinEpoch() }
 
-// DescribeLoss sets LossEpoch, MinLossEpoch, LossRecoveryCount and IsMigrating of position.
+// DescribeLoss sets the loss epochs, their ids, LossRecoveryCount, IsMigrating and IsRestoring of position.
 func (s *State) DescribeLoss(position *history.Position) {
 	position.IsMigrating = s.GetMigrationPhase() != MigrationComplete
 	c := s.current.Load()
 	loss := c.loss.Load()
 	position.LossEpoch, position.MinLossEpoch, position.LossRecoveryCount = loss.GetEpoch(), loss.GetMinEpoch(), c.absentParts.Load().GetLossRecoveryCount()
+	position.LossId, position.MinLossId = loss.GetId(), loss.GetMinId()
+	unknown := c.listUnknownVolumes()
+	position.IsRestoring = c.version.Get() >= version.Cluster5 && len(unknown) > 0 && unknown[0].isBeingRestored()
 	// A declaration by release 0.3.0 marks all ranges, and the first is from the rebuild.
-	if unknown := c.listUnknownVolumes(); c.importSettings.Load().GetEndReserved() != 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+	if c.importSettings.Load().GetEndReserved() != 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
 		position.LossRecoveryCount = position.RecoveryCount
 	}
 }
@@ -75,10 +79,10 @@ func (s *State) GetAdmissions(request *protocol.RegisterRequest) map[uint64]Disk
 	return admissions
 }
 
-// CountUnseenVolumes returns the number of unknown ids whose loss is not declared.
+// CountUnseenVolumes returns the number of unknown ids that get 503, except for those of a running restore.
 func (s *State) CountUnseenVolumes() (volumeCount uint64) {
 	for _, ids := range s.current.Load().listUnknownVolumes() {
-		if !ids.IsLost && !ids.isBeingRestored() {
+		if ids.isUnseen() && !ids.isBeingRestored() {
 			volumeCount += uint64(ids.Last-ids.First) + 1
 		}
 	}
@@ -105,17 +109,21 @@ func (t transition) hasFencedDisk(request *protocol.RegisterRequest) bool {
 func (t transition) advanceDeclaration(command *DeclareLoss) error {
 	previous := t.loss.Load()
 	next := &LossRecord{Epoch: previous.GetEpoch(), MinEpoch: previous.GetMinEpoch(), HasCompleted: previous.GetHasCompleted(), AwaitedDisks: previous.GetAwaitedDisks()}
+	next.Id, next.MinId = previous.GetId(), previous.GetMinId()
 	switch command.Step {
 	case DeclareLoss_BEGIN:
 		if command.Epoch <= next.Epoch {
 			return ErrConflict
 		}
 		next.Epoch = command.Epoch
+		if t.version.Get() >= version.Cluster5 {
+			next.Id = command.Id
+		}
 	case DeclareLoss_FENCE:
 		if command.Epoch != next.Epoch || slices.ContainsFunc(t.listAllServers(), func(server *Server) bool { return server.Registration > command.CheckedIndex }) {
 			return ErrConflict
 		}
-		next.MinEpoch = command.Epoch
+		next.MinEpoch, next.MinId = command.Epoch, next.Id
 		t.fenceDisks(command.Disks)
 	case DeclareLoss_COMPLETE:
 		if command.Epoch != next.MinEpoch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -13,6 +14,11 @@ func (s *Server) IsHistoryConfirmed() bool { return s.confirmation.IsHistoryConf
 
 // ListWaitingVolumes implements statuspage.MetadataService.
 func (s *Server) ListWaitingVolumes() map[string][]uint32 { return s.confirmation.ListWaitingVolumes() }
+
+// AwaitsUnknownVolumes implements statuspage.MetadataService. It is false during a rolling upgrade, which a declaration of loss would finalize.
+func (s *Server) AwaitsUnknownVolumes() bool {
+	return s.state.ClusterVersion() >= version.Cluster5 && s.state.CountUnseenVolumes() > 0
+}
 
 // isAwaitedAsWitness implements controller.Config.IsAwaitedAsWitness.
 func (s *Server) isAwaitedAsWitness(server uint32) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ func (s *Server) applyLoss(ctx context.Context, plan lossPlan) error {
 
 func (s *Server) runDeclaration(ctx context.Context, plan lossPlan) error {
 	epoch, disks := s.log.History().GetPosition().NewLossEpoch(time.Now()), plan.summary.ListDiskIDs()
-	if err := s.proposeLossStep(ctx, &metadata.DeclareLoss{Step: metadata.DeclareLoss_BEGIN, Epoch: epoch}); err != nil {
+	if err := s.proposeLossStep(ctx, &metadata.DeclareLoss{Step: metadata.DeclareLoss_BEGIN, Epoch: epoch, Id: rand.Uint64()}); err != nil {
 		return err
 	}
 	if err := s.persistLossEpoch(ctx, plan.survivors, epoch, 0); err != nil {

@@ -27,7 +27,7 @@ type attendance struct {
 
 // listAbsentServers returns, sorted, the servers that are absent or lack a disk.
 func (a attendance) listAbsentServers(request *protocol.PlanRecoveryRequest) []string {
-	return subtractAddresses(slices.Concat(a.incomplete, subtractAddresses(request.Inventory, a.answering)), nil)
+	return subtractAddresses(slices.Concat(a.incomplete, subtractAddresses(request.Inventory, slices.Concat(a.answering, request.UnusedAddresses))), nil)
 }
 
 // checkInventory returns the servers that are absent or lack a disk, and an error unless the rebuild may go on without them.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -21,7 +22,7 @@ type declaredLoss struct {
 
 // excludeLostSources removes the disks that missed the last declaration of loss from their servers, and the
 // servers that have no other disk.
-func excludeLostSources(nodes []*source, servers *[]*source) (loss declaredLoss) {
+func excludeLostSources(nodes []*source, servers *[]*source) (loss declaredLoss, err error) {
 	loss.record = new(metadata.LossRecord)
 	requiredEpochs := map[uint64]uint64{} // By incarnation; a disk without a position has 0.
 	for _, described := range slices.Concat(nodes, *servers) {
@@ -32,9 +33,13 @@ func excludeLostSources(nodes []*source, servers *[]*source) (loss declaredLoss)
 		}
 	}
 	requiredEpochs[0] = loss.record.MinEpoch
+	if loss.record.MinId, err = findDeclarationID(slices.Concat(nodes, *servers), loss.record.MinEpoch); err != nil {
+		return loss, err
+	}
 	isLost := func(position *history.Position) bool {
 		required := requiredEpochs[position.GetIncarnation()]
-		return position != nil && (position.IsLost(required) || position.IsFromLostDeclaration(required))
+		return position != nil && (position.IsLost(required) || position.IsFromLostDeclaration(required) ||
+			position.IsFromOtherDeclaration(loss.record.MinEpoch, loss.record.MinId))
 	}
 	for _, member := range nodes {
 		if slices.ContainsFunc(member.Positions, isLost) {
@@ -54,5 +59,24 @@ func excludeLostSources(nodes []*source, servers *[]*source) (loss declaredLoss)
 		server.Positions = slices.DeleteFunc(server.Positions, isLost)
 		return len(server.Disks) == 0 && diskCount > 0
 	})
-	return loss
+	return loss, nil
+}
+
+// findDeclarationID returns the id of the declaration that made epoch the minimum, or 0 if no source knows it.
+func findDeclarationID(sources []*source, epoch uint64) (id uint64, err error) {
+	addresses := map[uint64][]string{}
+	for _, described := range sources {
+		for _, position := range described.Positions {
+			if position.MinLossEpoch == epoch && position.MinLossId != 0 {
+				id = position.MinLossId
+				addresses[id] = slices.Compact(append(addresses[id], described.client.Address()))
+			}
+		}
+	}
+	if len(addresses) > 1 {
+		return 0, fmt.Errorf("diverged histories have declared each other's disks lost, and their sources are at %v. "+
+			"Keep one group: stop the volume servers of the others, and restart their metadata nodes on empty directories",
+			slices.SortedFunc(maps.Values(addresses), slices.Compare))
+	}
+	return id, nil
 }

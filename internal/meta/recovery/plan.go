@@ -73,12 +73,15 @@ type planner struct {
 
 func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
 	allServers := slices.Clone(servers)
-	loss := excludeLostSources(allNodes, &servers)
+	loss, err := excludeLostSources(allNodes, &servers)
+	if err != nil {
+		return nil, err
+	}
 	nodes := loss.nodes
 	if len(servers) == 0 {
 		return nil, errors.New("only volume servers whose disks were declared lost are running; start the others")
 	}
-	err := callSources(ctx, slices.Concat(nodes, servers), func(ctx context.Context, target *source) error {
+	err = callSources(ctx, slices.Concat(nodes, servers), func(ctx context.Context, target *source) error {
 		page, err := protocol.ListEvidence.Call(ctx, target.client, &protocol.ListEvidenceRequest{FirstVolume: 1, EndVolume: 1, Disks: target.listDiskIDs()})
 		target.nextVolume = page.GetNextVolume()
 		return err
@@ -91,7 +94,8 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 		return nil, err
 	}
 	p.allNodes, p.allServers, p.cluster.Loss, p.summary.ExcludedSources = allNodes, allServers, loss.record, loss.excluded
-	p.servers.addInventory(subtractAddresses(request.Inventory, listServerAddresses(allServers))) // Disks that were declared lost are not awaited.
+	// Disks that were declared lost are not awaited.
+	p.servers.addInventory(subtractAddresses(request.Inventory, listServerAddresses(allServers)), request.UnusedAddresses, p.recoveryCount)
 	found := p.describeAttendance(servers)
 	p.hasEveryServer = len(found.listAbsentServers(request)) == 0
 	p.mayLackDeletes = replicaset.CanHideRequest(len(subtractAddresses(found.incomplete, nil)))
@@ -115,12 +119,14 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if end+skippedCount >= math.MaxUint32 {
 		return nil, fmt.Errorf("no volume ids are left above %d", end)
 	}
-	p.skipVolumesBelow(uint32(end + skippedCount))
+	p.skipVolumesBelow(uint32(end+skippedCount), true)
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
+	p.servers.removeIdentifiedServers(p.recoveryCount)
 	p.servers.addRemovedDisks()
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
-	if p.summary.PartialVolumeCount > 0 || p.summary.UnprovenVolumeCount > 0 {
+	p.decideUnknownVolumes(slices.Concat(nodes, servers))
+	if p.summary.PartialVolumeCount > 0 || p.summary.UnprovenVolumeCount > 0 || replicaset.CanHideRequest(len(p.summary.AbsentServers)) {
 		p.cluster.Loss.AwaitedDisks = p.servers.listAbsentDisks()
 	}
 	if err := p.mergeImports(servers); err != nil {
@@ -142,7 +148,7 @@ func (p *planner) describeAttendance(servers []*source) attendance {
 	lacking := slices.DeleteFunc(slices.Clone(servers), func(server *source) bool { return !server.LacksDisk })
 	hasLog := len(p.summary.SurvivingNodes)+len(p.summary.RestoredNodes) > 0
 	return attendance{
-		answering: listServerAddresses(servers), incomplete: slices.Concat(p.servers.absent, p.servers.absentWithoutDisk, listServerAddresses(lacking)),
+		answering: listServerAddresses(servers), incomplete: slices.Concat(p.servers.absent, p.servers.awaited.listAddresses(), listServerAddresses(lacking)),
 		hasSyncedDeletes: p.hasSyncedDeletes, hasOnlyDisks: !hasLog && !slices.ContainsFunc(servers, (*source).GetHasSynced),
 	}
 }
@@ -153,6 +159,7 @@ func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, server
 		p.summary.Refusal = err.Error()
 	}
 	p.summary.AbsentServers, p.summary.AbsentDiskCount = absent, uint32(len(p.servers.absent))
+	p.summary.InventoryOnlyServers = p.servers.awaited.listAddresses()
 	p.summary.ServerCount, p.summary.DiskCount = uint32(len(servers)), uint32(len(p.servers.present))
 }
 
@@ -210,7 +217,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 			member.pendingDeletes[volume] = keys
 		}
 	}
-	p.servers, err = newServerSet(nodes, servers)
+	p.servers, err = newServerSet(nodes, servers, p.recoveryCount)
 	return p, err
 }
 
@@ -237,9 +244,13 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 			return failures[index]
 		}
 		if volume == nil {
+			if slices.ContainsFunc(evidence[ids[index]], mayHaveFiles) {
+				p.skipVolumesBelow(ids[index], true)
+				p.skipVolumesBelow(ids[index]+1, false)
+			}
 			continue
 		}
-		p.skipVolumesBelow(volume.Id)
+		p.skipVolumesBelow(volume.Id, true)
 		p.cluster.NextVolume++
 		p.imports.add(volume, evidence[ids[index]])
 		if err := p.addVolume(volume); err != nil {
@@ -258,15 +269,6 @@ func (v *MergedVolume) appendFileIDs(ids []string, keys []uint32) []string {
 		ids = append(ids, fileid.NewSigner(v.Id, v.Secret).Sign(key, 1).String())
 	}
 	return ids
-}
-
-// skipVolumesBelow records ids as unknown. They must not count as dropped, or a server that returns would erase them.
-func (p *planner) skipVolumesBelow(id uint32) {
-	if first := p.cluster.NextVolume; first < id {
-		p.cluster.UnknownVolumes = append(p.cluster.UnknownVolumes, &metadata.VolumeRange{First: first, Last: id - 1})
-		p.summary.UnknownVolumeCount += uint64(id - first)
-	}
-	p.cluster.NextVolume = id
 }
 
 func (p *planner) addVolume(volume *MergedVolume) error {

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -24,14 +23,14 @@ type serverSet struct {
 	byDisk      map[uint64]*metadata.Server
 	absent      []string
 	answerCount int
-	// absentWithoutDisk has the absent servers that only this rebuild's inventory, or that of an earlier one, names.
-	absentWithoutDisk []string
+	// awaited has the absent servers that only this rebuild's inventory, or that of an earlier one, names.
+	awaited awaitedAddresses
 	// moveSources has the disks of which a replica was being moved.
 	moveSources map[uint64]bool
 	// minCapacityBytes stands for the capacity of an absent disk, which a cluster of three servers needs for new volumes.
 	minCapacityBytes uint64
-	// unwipedDisks are those of the newest protocol.ServerList.
-	unwipedDisks []*protocol.UnwipedDisks
+	// list is the newest that a source has, or nil.
+	list *protocol.ServerList
 }
 
 type presentDisk struct {
@@ -40,10 +39,11 @@ type presentDisk struct {
 	reader *semaphore.Weighted
 }
 
-func newServerSet(nodes, servers []*source) (*serverSet, error) {
+// newServerSet returns the servers of the rebuild with recoveryCount.
+func newServerSet(nodes, servers []*source, recoveryCount uint32) (*serverSet, error) {
 	s := &serverSet{
 		present: map[uint64]presentDisk{}, byAddress: map[string]*metadata.Server{}, byDisk: map[uint64]*metadata.Server{},
-		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{}, moveSources: map[uint64]bool{},
+		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{}, moveSources: map[uint64]bool{}, awaited: awaitedAddresses{},
 	}
 	for _, member := range nodes {
 		for _, grant := range member.GrantedDisks {
@@ -69,7 +69,8 @@ func newServerSet(nodes, servers []*source) (*serverSet, error) {
 			}
 		}
 	}
-	s.addRememberedServers(slices.Concat(nodes, servers))
+	s.addRememberedServers(slices.Concat(nodes, servers), recoveryCount)
+	s.removeReturnedServers(servers)
 	return s, nil
 }
 
@@ -120,34 +121,25 @@ func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
 }
 
 // addRememberedServers adds the absent servers of the newest list of sources, so the next rebuild knows them too.
-func (s *serverSet) addRememberedServers(sources []*source) {
-	var newest *protocol.ServerList
+func (s *serverSet) addRememberedServers(sources []*source, recoveryCount uint32) {
 	var unlisted []*protocol.ListedServer
 	for _, described := range sources {
-		newest, unlisted = newest.SelectNewer(described.ServerList), append(unlisted, described.UnlistedServers...)
+		s.list, unlisted = s.list.SelectNewer(described.ServerList), append(unlisted, described.UnlistedServers...)
 	}
-	var inventory []string
-	s.unwipedDisks = newest.GetUnwipedDisks()
-	for _, server := range slices.Concat(newest.GetServers(), unlisted) {
+	for _, server := range slices.Concat(s.list.GetServers(), unlisted) {
 		if server.Disk == 0 {
-			inventory = append(inventory, strings.Clone(server.Address))
+			s.awaited.add(server.Address, cmp.Or(server.AbsentSinceRecovery, recoveryCount-1)) // The marker of a full disk has no count.
 		} else {
 			s.findServerID(&protocol.VolumeMember{Disk: server.Disk, Location: &protocol.Location{Address: server.Address}})
 		}
 	}
-	s.addInventory(inventory)
 }
 
-// addInventory adds to absentWithoutDisk those addresses that no source has or remembers.
-func (s *serverSet) addInventory(addresses []string) {
-	s.absentWithoutDisk = subtractAddresses(slices.Concat(s.absentWithoutDisk, addresses), slices.Collect(maps.Keys(s.byAddress)))
-}
-
-// addRemovedDisks records each of unwipedDisks that no server has, so that the status claims no erasure until it returns or is wiped.
+// addRemovedDisks records each unwiped disk of s.list that no server has, so that the status claims no erasure until it returns or is wiped.
 // It follows the last call of findServerID.
 func (s *serverSet) addRemovedDisks() {
 	isAdded := map[uint64]bool{}
-	for _, group := range s.unwipedDisks {
+	for _, group := range s.list.GetUnwipedDisks() {
 		for _, disk := range group.Disks {
 			if owner := s.byDisk[disk]; isAdded[disk] || owner != nil && !owner.FindDisk(disk).Missing {
 				continue
@@ -170,10 +162,7 @@ func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
 			}
 		}
 	}
-	for _, address := range s.absentWithoutDisk {
-		disks = append(disks, &protocol.ListedServer{Address: address})
-	}
-	return disks
+	return append(disks, s.awaited.listEntries()...)
 }
 
 func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }

@@ -48,6 +48,8 @@ type Overview struct {
 	isUnconfirmed bool
 	// isRestoring is set until "smalti restore" has finished, whether it runs or not.
 	isRestoring bool
+	// awaitsUnknownVolumes is set while volume ids that a restart or a rebuild has skipped get 503.
+	awaitsUnknownVolumes bool
 }
 
 // Question is a Verdict with its subject.

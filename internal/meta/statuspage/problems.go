@@ -60,6 +60,8 @@ func (o *Overview) findProblems() []string {
 			delete(waiting, readstate.Incomplete.String()) // The restore completes them, and a waiver would give their files up.
 		}
 		problems.addWaitingVolumes(waiting)
+		problems.add(o.awaitsUnknownVolumes, "Unknown volume ids get 503, and backups are incomplete (start the absent volume servers, "+
+			`and rebuild again if they missed a rebuild; if none will return, run "smalti admin recover --declare-loss")`)
 		addEach(&problems, "Former addresses of volumes whose deletes get 503 (start a server at one, or see "+protocol.ConfirmStoppedCommand+")",
 			o.AwaitedAddresses, func(address string) (string, bool) { return address, true })
 	}

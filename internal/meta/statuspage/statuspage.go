@@ -43,6 +43,7 @@ type MetadataService interface {
 	ListRefusedServers() map[string]string
 	IsHistoryConfirmed() bool
 	IsRestoring() bool
+	AwaitsUnknownVolumes() bool
 	ListWaitingVolumes() map[string][]uint32
 	ListAwaitedAddresses() []string
 	IsReachabilityKnown() bool
@@ -121,7 +122,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
 	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
 	overview.WaitingVolumes, overview.AwaitedAddresses = s.ListWaitingVolumes(), s.ListAwaitedAddresses()
-	overview.isRestoring = s.IsRestoring()
+	overview.isRestoring, overview.awaitsUnknownVolumes = s.IsRestoring(), s.AwaitsUnknownVolumes()
 	overview.assess(probeResults)
 	return overview
 }

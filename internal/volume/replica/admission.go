@@ -30,12 +30,20 @@ type admission struct {
 	source *history.Position
 	// lossEpoch replaces that of the server's positions, since the server may have disks that missed the declaration.
 	lossEpoch uint64
+	// lossID is the Position.LossId of lossEpoch.
+	lossID uint64
+}
+
+func (a *admission) raiseLossEpochLocked(epoch, id uint64) {
+	if epoch > a.lossEpoch || epoch == a.lossEpoch && id != 0 {
+		a.lossEpoch, a.lossID = epoch, id
+	}
 }
 
 // load takes the positions that the disk has stored.
 func (a *admission) load(positions []*history.Position, hasVolumes bool) {
 	for _, position := range positions {
-		a.lossEpoch = max(a.lossEpoch, position.LossEpoch)
+		a.raiseLossEpochLocked(position.LossEpoch, position.LossId)
 	}
 	if hasVolumes {
 		a.position = slices.MaxFunc(append(positions, new(history.Position)), history.ComparePositions)
@@ -51,6 +59,7 @@ func (a *admission) getOfferedPosition() *history.Position {
 	}
 	return &history.Position{
 		Incarnation: a.position.Incarnation, RecoveryCount: a.position.RecoveryCount, LossEpoch: a.lossEpoch, MinLossEpoch: a.position.MinLossEpoch,
+		LossId: a.lossID,
 	}
 }
 
@@ -58,7 +67,7 @@ func (a *admission) applyGrant(grant *protocol.DiskGrant) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.position == nil {
-		a.lossEpoch = max(a.lossEpoch, grant.MinLossEpoch)
+		a.raiseLossEpochLocked(grant.MinLossEpoch, 0)
 	}
 	select {
 	case <-a.granted:
@@ -84,17 +93,17 @@ func (a *admission) advance(newest *history.Position) *history.Position {
 	if a.position.GetIncarnation() == 0 {
 		return nil
 	}
-	if a.position.LossEpoch != a.lossEpoch {
+	if a.position.LossEpoch != a.lossEpoch || a.position.LossId != a.lossID {
 		a.position = proto.CloneOf(a.position)
-		a.position.LossEpoch = a.lossEpoch
+		a.position.LossEpoch, a.position.LossId = a.lossEpoch, a.lossID
 	}
 	return a.position
 }
 
-func (a *admission) raiseLossEpoch(epoch uint64) {
+func (a *admission) raiseLossEpoch(epoch, id uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.lossEpoch = max(a.lossEpoch, epoch)
+	a.raiseLossEpochLocked(epoch, id)
 }
 
 // FenceDisk implements metaclient.Inventory.
@@ -155,12 +164,16 @@ func (m *Manager) persistLossEpoch(ctx context.Context, request *protocol.Persis
 			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of loss epoch %d", request.LossEpoch)
 		}
 	}
+	var lossID uint64
+	if newest.GetLossEpoch() == request.LossEpoch {
+		lossID = newest.GetLossId()
+	}
 	for _, survivor := range request.Disks {
 		d := m.findGrantedDisk(survivor)
 		if d == nil {
 			return nil, rpc.Errorf(rpc.Misdirected, "disk %016x is not in service", survivor.Disk)
 		}
-		d.admission.raiseLossEpoch(request.LossEpoch)
+		d.admission.raiseLossEpoch(request.LossEpoch, lossID)
 		position := d.admission.advance(newest)
 		if position.GetLossEpoch() < request.LossEpoch || position.GetMinLossEpoch() < request.MinLossEpoch {
 			return nil, rpc.Errorf(rpc.Misdirected, "disk %016x has missed a later declaration", survivor.Disk)
