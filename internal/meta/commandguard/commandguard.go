@@ -6,6 +6,7 @@ package commandguard
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -60,6 +61,8 @@ type call struct {
 	minRevision uint64
 	// hasAppliedStep is set by ProposeStep.
 	hasAppliedStep *atomic.Bool
+	// isResumed is set if an earlier copy of the command has applied a step.
+	isResumed bool
 	// response may be nil.
 	response proto.Message
 }
@@ -109,9 +112,11 @@ func (s *Service) serveOnce(
 		return nil, err
 	}
 	c := call{guard: guard, minRevision: s.getMinRevision(), hasAppliedStep: new(atomic.Bool)}
-	if refusal := s.State.GetCommandHistory(c.minRevision).CheckGuard(guard); refusal != nil && !needsCompletion(refusal) {
+	history := s.State.GetCommandHistory(c.minRevision)
+	if refusal := history.CheckGuard(guard); refusal != nil && !needsCompletion(refusal) {
 		return refusal.Record.GetOutcome(), c.convertRefusal(refusal)
 	}
+	c.isResumed = slices.Contains(history.StartedIds, guard.GetId())
 	response, serveErr := serve(context.WithValue(ctx, callKey{}, c))
 	if guard == nil || rpc.CodeOf(serveErr).IsNodeSpecific() {
 		return nil, serveErr
@@ -172,6 +177,13 @@ func newOutcome(response proto.Message, err error) *metadata.CommandOutcome {
 func HasGuard(ctx context.Context) bool {
 	c, _ := ctx.Value(callKey{}).(call)
 	return c.guard != nil
+}
+
+// IsResumed reports whether an earlier copy of the command has applied a step. The request has then
+// passed the handler's checks, and the handler must not refuse it for the state that those steps have left.
+func IsResumed(ctx context.Context) bool {
+	c, _ := ctx.Value(callKey{}).(call)
+	return c.isResumed
 }
 
 // WithResponse makes Propose record response, as it is then, with its command.

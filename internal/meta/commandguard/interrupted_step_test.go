@@ -12,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestRepetitionAfterAnAppliedStepIsNotRefused(t *testing.T) {
@@ -24,7 +23,9 @@ func TestRepetitionAfterAnAppliedStepIsNotRefused(t *testing.T) {
 	s := &Service{State: c.State, Log: c, CatchUp: func(context.Context) error { return nil }, GetRecoveryCount: func() uint32 { return 0 }}
 	// Like the handler of ConfirmStopped, this one plans from the current state, and refuses a request that changes nothing.
 	serve := func(ctx context.Context) (proto.Message, error) {
-		if c.Settings().RepairPaused {
+		if c.Settings().RepairPaused && IsResumed(ctx) {
+			return new(protocol.Empty), nil
+		} else if c.Settings().RepairPaused {
 			return nil, rpc.Errorf(rpc.InvalidArgument, "repair is already paused")
 		}
 		_, err := ProposeStep(ctx, c, metadata.NewProposal(&metadata.ConfigureCluster{RepairPaused: new(true)}))
@@ -36,8 +37,13 @@ func TestRepetitionAfterAnAppliedStepIsNotRefused(t *testing.T) {
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	require.True(t, c.Settings().RepairPaused)
 
+	_, err = s.serveOnce(t.Context(), &protocol.CommandGuard{Id: 2, BaseRevision: s.GetRevision()}, serve)
+	require.ErrorContains(t, err, "repair is already paused", "another command")
+
 	guard.IsRepetition = true
 	_, err = s.serveOnce(t.Context(), guard, serve)
-	const title = "`confirm-stopped` or `accept-loss` can report a refusal after taking effect"
-	knownbug.ExpectFailure(t, title, "repair is already paused", func(t require.TestingT) { require.NoError(t, err) })
+	require.Equal(t, rpc.Conflict, rpc.CodeOf(err), "the other command has raised the revision")
+	guard.BaseRevision = s.GetRevision()
+	_, err = s.serveOnce(t.Context(), guard, serve)
+	require.NoError(t, err)
 }

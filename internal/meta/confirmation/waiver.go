@@ -40,7 +40,7 @@ func (s *Service) AcceptLoss(ctx context.Context, request *protocol.AcceptLossRe
 	if !request.IsConfirmed {
 		return plan, nil
 	}
-	if err := plan.CheckAccepted(); err != nil {
+	if err := plan.CheckAccepted(); err != nil && !commandguard.IsResumed(ctx) {
 		return nil, err
 	}
 	// A drop follows the finality of a seal, and any change may lose a race against the controllers.

@@ -50,11 +50,20 @@ func (h *CommandHistory) CheckGuard(guard *protocol.CommandGuard) *GuardRefusal 
 
 // appendRecord returns a new history, without the oldest records if it would exceed a limit.
 func (h *CommandHistory) appendRecord(record *CommandRecord) *CommandHistory {
-	next := &CommandHistory{Revision: h.Revision + 1, Records: append(slices.Clone(h.Records), record)}
+	next := &CommandHistory{Revision: h.Revision + 1, Records: append(slices.Clone(h.Records), record), StartedIds: h.StartedIds}
 	for len(next.Records) > maxCommandRecordCount || len(next.Records) > 1 && next.SizeVT() > maxCommandHistoryBytes {
 		next.Records = next.Records[1:]
 	}
 	return next
+}
+
+// appendStartedID returns a history at the same revision whose StartedIds have id.
+func (h *CommandHistory) appendStartedID(id uint64) *CommandHistory {
+	if slices.Contains(h.StartedIds, id) {
+		return h
+	}
+	ids := append(slices.Clip(h.StartedIds), id)
+	return &CommandHistory{Revision: h.Revision, Records: h.Records, StartedIds: ids[max(0, len(ids)-maxCommandRecordCount):]}
 }
 
 func (t transition) applyGuarded(command *GuardedCommand) (result any) {
@@ -65,7 +74,9 @@ func (t transition) applyGuarded(command *GuardedCommand) (result any) {
 	if len(command.Command) > 0 {
 		result = t.state.ApplyOrdered(t.slot, replog.ProcessID{}, command.Command)
 	}
-	if !command.IsStep && !isFailure(result) {
+	if command.IsStep && command.Guard != nil {
+		t.commands.Store(history.appendStartedID(command.Guard.Id))
+	} else if !command.IsStep && !isFailure(result) {
 		t.commands.Store(history.appendRecord(&CommandRecord{Id: command.Guard.GetId(), Outcome: command.Outcome}))
 	}
 	return result

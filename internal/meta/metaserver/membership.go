@@ -101,7 +101,7 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 			}
 		}
 		switch {
-		case len(command.Servers) == 0 && len(awaited) > 0 && attempt == 0:
+		case len(command.Servers) == 0 && len(awaited) > 0 && attempt == 0 && !commandguard.IsResumed(ctx):
 			return nil, rpc.Errorf(rpc.InvalidArgument, "no volume waits for one of %q; volumes wait for %s", request.Addresses, strings.Join(awaited, " "))
 		case len(command.Servers) == 0:
 			return response, nil

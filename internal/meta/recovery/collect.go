@@ -57,7 +57,7 @@ func computeInParallel(count int, compute func(index int)) {
 
 func (p *planner) newEvidence(id uint32, reports []*protocol.Evidence) Evidence {
 	evidence := Evidence{
-		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, MinLossEpoch: p.cluster.Loss.GetMinEpoch(),
+		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, HaveSameServer: p.servers.haveSameServer, MinLossEpoch: p.cluster.Loss.GetMinEpoch(),
 		HasEveryServer: p.hasEveryServer, MayLackDeletes: p.mayLackDeletes, RecoveryCount: p.recoveryCount,
 		HasDiverged: func(report, other *protocol.Evidence) bool {
 			origin := p.origins[report]

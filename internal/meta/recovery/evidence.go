@@ -16,6 +16,8 @@ type Evidence struct {
 	Reports []*protocol.Evidence
 	// IsPresent reports whether a disk is a source.
 	IsPresent func(disk uint64) bool
+	// HaveSameServer reports whether two disks are sources at one server. With nil, none are.
+	HaveSameServer func(disk, other uint64) bool
 	// HasEveryServer is set if no server is absent that the sources or the operator know, with or without replicas.
 	HasEveryServer bool
 	// MayLackDeletes is set if enough servers are absent to be the only ones with an acknowledged delete.

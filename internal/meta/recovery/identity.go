@@ -77,6 +77,7 @@ func selectVolume(evidence Evidence) (*MergedVolume, error) {
 		// Former holders describe it, who may have missed its drop. Without a file or a replica, it could never be repaired or dropped.
 		return nil, nil
 	}
+	selected.haveSameServer = evidence.HaveSameServer
 	return selected, nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
-// This file has the replicas of a merged volume. A rebuild removes no member: an absent one may be the
+// This file has the replicas of a merged volume. A rebuild removes no absent member: it may be the
 // witness of a delete, and only its place in the list keeps the others from confirming the volume alone.
 
 // member is a replica.
@@ -158,13 +158,13 @@ func (v *MergedVolume) reinstateRetired() {
 	}
 	var remaining []*member
 	for _, source := range v.retired {
-		target := v.findMoveTarget(source.Id)
+		target := v.findMoveTarget(source)
 		if target == nil || source.stored.Subtract(v.committed).Subtract(v.deleted).Count() == 0 {
 			remaining = append(remaining, source)
 			continue
 		}
 		target.Replaces = source.Id
-		v.members = append(v.members, source)
+		v.members, v.reinstated = append(v.members, source), append(v.reinstated, source)
 	}
 	v.retired = remaining
 	sortReplicas(v.members)
@@ -178,7 +178,7 @@ func (v *MergedVolume) reinstateHolder(holder *member) bool {
 	canBeSource := func(candidate *member) bool {
 		return candidate.Id < holder.Id && !v.getReplicaSet().IsMoving(candidate)
 	}
-	if target := v.findMoveTarget(holder.Id); target != nil && target.Id > holder.Id {
+	if target := v.findMoveTarget(holder); target != nil && target.Id > holder.Id {
 		target.Replaces = holder.Id
 	} else if index := slices.IndexFunc(v.members, canBeSource); index >= 0 {
 		holder.Replaces = v.members[index].Id
@@ -186,21 +186,49 @@ func (v *MergedVolume) reinstateHolder(holder *member) bool {
 		return false
 	}
 	v.members, v.NextReplica = append(v.members, holder), max(v.NextReplica, holder.Id+1)
+	v.reinstated = append(v.reinstated, holder)
 	v.retired = slices.DeleteFunc(v.retired, func(other *member) bool { return other == holder })
 	sortReplicas(v.members)
 	return true
 }
 
-// findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if sourceID is not retired.
+// findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if source is not retired.
 // An absent one stays a voter, or the retired replicas could confirm the volume without its tombstones.
-func (v *MergedVolume) findMoveTarget(sourceID uint32) (target *member) {
+// It prefers one on the server of source, whose failure then affects only that move.
+func (v *MergedVolume) findMoveTarget(source *member) (target *member) {
 	for _, candidate := range v.members {
-		if candidate.Id == sourceID || sourceID >= v.NextReplica {
+		if candidate.Id == source.Id || source.Id >= v.NextReplica {
 			return nil
 		}
-		if candidate.isPresent && !replicaset.IsInitial(candidate.Id) && !v.getReplicaSet().IsMoving(candidate) {
+		isEligible := candidate.isPresent && !replicaset.IsInitial(candidate.Id) && !v.getReplicaSet().IsMoving(candidate)
+		if isEligible && (target == nil || !v.areColocated(source, target)) {
 			target = candidate
 		}
 	}
 	return target
+}
+
+func (v *MergedVolume) areColocated(replica, other *member) bool {
+	return v.haveSameServer != nil && v.haveSameServer(replica.Disk, other.Disk)
+}
+
+// removeColocatedLearners rolls back each move whose learner shares a server with a reinstated replica of another move, if its source
+// holds all its files. A move confirms the volume only with both its replicas, so the failure of that server would leave no quorum.
+func (v *MergedVolume) removeColocatedLearners() {
+	if v.MayLackDeletes || !v.hasQuorum() {
+		return
+	}
+	members := slices.Clone(v.members)
+	v.members = slices.DeleteFunc(v.members, func(learner *member) bool {
+		sourceIndex := slices.IndexFunc(members, func(source *member) bool { return source.Id == learner.Replaces })
+		if sourceIndex < 0 || slices.Contains(v.reinstated, learner) {
+			return false
+		}
+		source := members[sourceIndex]
+		if !source.isPresent || slices.Contains(v.reinstated, source) || learner.IsIndex != source.IsIndex {
+			return false
+		}
+		isColocated := slices.ContainsFunc(v.reinstated, func(other *member) bool { return v.areColocated(learner, other) })
+		return isColocated && learner.stored.Subtract(v.deleted).Subtract(source.held).Count() == 0
+	})
 }

@@ -24,6 +24,7 @@ func Merge(evidence Evidence) (*MergedVolume, error) {
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
+		v.removeColocatedLearners()
 		v.renewMembers()
 	}
 	return v, err
@@ -52,6 +53,10 @@ type MergedVolume struct {
 	// retired replicas of a volume that keeps uncommitted files still have their votes.
 	retired     []*member
 	absentCount int
+	// reinstated has the members that were retired.
+	reinstated []*member
+	// haveSameServer is Evidence.HaveSameServer.
+	haveSameServer func(disk, other uint64) bool
 	// formerDisks are the present disks that have the volume in their catalog, and no member.
 	formerDisks map[uint64]bool
 	// initialVoters has bit i set if a catalog names the disk of the initial voter with id i, and that disk is present.

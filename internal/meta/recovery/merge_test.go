@@ -221,6 +221,30 @@ func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
 	}
 }
 
+// The retired replica 1 has an uncommitted file, and its server also has disk 5.
+func TestVolumeWithAReinstatedReplicaCanBeConfirmedWithoutItsServer(t *testing.T) {
+	const disks testDisks = "X----"
+	for name, replicas := range map[string][]*protocol.VolumeMember{
+		"a learner": {{Id: 2, Disk: 2}, {Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5, Replaces: 2}},
+		"a voter":   {{Id: 3, Disk: 3}, {Id: 5, Disk: 5}, {Id: 6, Disk: 4}},
+	} {
+		described := newTestVolume(1)
+		described.KeepsUncommitted, described.NextReplica, described.Replicas = true, 7, replicas
+		all := disks.listEvidence()[:1]
+		for _, replica := range replicas {
+			stored := []*protocol.StoredReplica{{Id: replica.Id, Disk: replica.Disk}}
+			all = append(all, &protocol.Evidence{VolumeId: 7, Disk: replica.Disk, Volume: described, Replicas: stored})
+		}
+		isOnServer := func(disk uint64) bool { return disk == 1 || disk == 5 }
+		evidence := disks.collectEvidence(0, all...)
+		evidence.HaveSameServer = func(disk, other uint64) bool { return isOnServer(disk) && isOnServer(other) }
+		volume, err := Merge(evidence)
+		require.NoError(t, err)
+		require.NotNil(t, findReplica(volume.members, 1, 1), name)
+		require.True(t, volume.getReplicaSet().HasConfirmationQuorum(func(index int) bool { return !isOnServer(volume.members[index].Disk) }), name)
+	}
+}
+
 func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	const disks testDisks = "X-?"
 	all := disks.listEvidence()

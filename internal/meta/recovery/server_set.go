@@ -165,4 +165,8 @@ func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
 	return append(disks, s.awaited.listEntries()...)
 }
 
+func (s *serverSet) haveSameServer(disk, other uint64) bool {
+	return s.isPresent(disk) && s.present[disk].server == s.present[other].server
+}
+
 func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }
