@@ -10,8 +10,8 @@
 
 **Rejected.** Comparing with the volume's epoch, which needs no field. Each rebuild raises that epoch, so the second rebuild after a declaration would serve deleted files.
 
-**Not changed.** `may_lack_files` of a volume with an absent former disk still outlasts a rebuild after any declaration. It gives 503 only to ids without a file or a delete.
+`may_lack_files` of a volume with an absent former disk had the same fault, and has `incomplete_since_recovery`.
 
-**Tests.** `test/fencing/earlier_declaration_test.go`.
+**Tests.** `test/fencing/earlier_declaration_test.go`, `TestOnlyALaterDeclarationKeepsAVolumeIncomplete`.
 
 **Cost.** Three bytes in each record of a volume with the flag. The speed was not measured.

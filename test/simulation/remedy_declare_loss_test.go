@@ -30,6 +30,18 @@ var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.Mus
 	return nil
 }})
 
+// unknownIDReleaseTimeout exceeds the time in which the metadata nodes release skipped ids by themselves.
+const unknownIDReleaseTimeout = 15 * time.Second
+
+// Below cluster version 5 the disks do not list each other, so a rebuild from those cannot tell that it has all. No promise is waived.
+var _ = register(&remedies, remedy{name: "give up the unknown ids", pattern: regexp.MustCompile(`Unknown volume ids get 503`), priority: 90, apply: func(s *simulation, _ [][]string) error {
+	s.runUnlocked(func() { time.Sleep(unknownIDReleaseTimeout) })
+	if listing, err := callMetadata(s, protocol.ListFiles, new(protocol.ListFilesRequest)); err != nil || !listing.MayLackVolumes || s.hasFencedDisk() {
+		return errNotApplicable
+	}
+	return s.runAdmin(time.Minute, "recover --declare-loss --yes%s", s.round.formatAbsentFlag())
+}})
+
 var _ = register(&remedies, remedy{name: "empty the lost disks", pattern: regexp.MustCompile(`empty its directory`), priority: 60, apply: func(s *simulation, _ [][]string) error {
 	if !s.round.appliedRemedies["declare the loss"] || s.round.appliedRemedies["empty the lost disks"] {
 		return errNotApplicable

@@ -57,6 +57,8 @@ type Volume struct {
 	// IsWaived, MayLackDeletes and UnprovenSinceRecovery are as in protocol.Volume.
 	IsWaived, MayLackDeletes bool
 	UnprovenSinceRecovery    uint32
+	// IncompleteSinceRecovery is as in protocol.Volume.
+	IncompleteSinceRecovery uint32
 	// ClearedVoters has bit i set if the initial voter with id i was removed, and has reported having no
 	// uncommitted copy or was waived. It is 0 below cluster version 4.
 	ClearedVoters uint32

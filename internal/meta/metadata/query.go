@@ -141,6 +141,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes,
 		Stripe: s.encodeStripe(volume.Stripe), PendingStripe: s.encodeStripe(volume.PendingStripe), NextStripe: volume.NextStripe,
 		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership, UnprovenSinceRecovery: volume.UnprovenSinceRecovery,
+		IncompleteSinceRecovery: volume.IncompleteSinceRecovery,
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)

@@ -250,7 +250,8 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 		IsWaived: record.IsWaived, MayLackDeletes: record.MayLackDeletes, UnprovenSinceRecovery: record.UnprovenSinceRecovery, ClearedVoters: record.ClearedVoters,
-		Class: collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: cloneMembership(record.Membership),
+		IncompleteSinceRecovery: record.IncompleteSinceRecovery,
+		Class:                   collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: cloneMembership(record.Membership),
 	}
 	for _, retained := range record.RetainedKeys {
 		volume.clearVoter(retained.Replica, retained.Keys)

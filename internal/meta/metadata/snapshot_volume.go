@@ -111,7 +111,8 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		NextStripe: volume.NextStripe, CoolingStartUnix: volume.CoolingStartUnix, IsEncodingRequested: volume.IsEncodingRequested,
 		AttemptCount: volume.AttemptCount, AttemptTimeUnix: volume.AttemptTimeUnix,
 		IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes, UnprovenSinceRecovery: volume.UnprovenSinceRecovery, ClearedVoters: volume.ClearedVoters,
-		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
+		IncompleteSinceRecovery: volume.IncompleteSinceRecovery,
+		Class:                   volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership,
 	}
 	for _, id := range volume.ListUnclearedVoters() {
 		if keys := volume.RetainedKeys[id]; keys != nil {

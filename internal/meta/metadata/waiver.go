@@ -11,6 +11,7 @@ import (
 // acceptLoss applies VolumeChange_ACCEPT_LOSS to a volume that is not published yet.
 func (v *Volume) acceptLoss(waivedReplicas []uint32) {
 	v.IsWaived, v.MayLackFiles, v.MayLackDeletes, v.UnprovenSinceRecovery = true, false, false, 0
+	v.IncompleteSinceRecovery = 0
 	for _, id := range v.ListUnclearedVoters() {
 		v.clearVoter(id, nil)
 	}

@@ -98,7 +98,7 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 		return true
 	case v.hasEveryFormerDisk():
 		return false
-	case !evidence.HasEveryServer, v.MayLackFiles && evidence.MinLossEpoch > 0: // A declaration makes the sources forget the absent disks.
+	case !evidence.HasEveryServer, v.MayLackFiles && v.hasForgottenWitness(evidence):
 		return true
 	case v.IsWaived, v.hasAllSavedKeys:
 		return false
@@ -106,6 +106,14 @@ func (v *MergedVolume) lacksWitness(evidence Evidence) bool {
 		return replicaset.HasUploadQuorum(absentVoterCount)
 	}
 	return absentVoterCount > 0
+}
+
+// hasForgottenWitness reports whether a declaration has followed the rebuild that set MayLackFiles. It makes the sources forget the absent disks.
+func (v *MergedVolume) hasForgottenWitness(evidence Evidence) bool {
+	if v.IncompleteSinceRecovery == 0 { // An earlier release has set the flag.
+		return evidence.MinLossEpoch > 0
+	}
+	return history.IsDeclaredSinceRecovery(evidence.MinLossEpoch, v.IncompleteSinceRecovery)
 }
 
 // mayLackDeletes reports whether absent servers may have deleted a file that the present disks can serve. The members

@@ -19,6 +19,7 @@ import (
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
+		wasIncomplete := v.MayLackFiles
 		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence) || v.lacksManifest()
 		v.updateMayLackDeletes(evidence)
 		v.commitProvenFiles()
@@ -26,6 +27,11 @@ func Merge(evidence Evidence) (*MergedVolume, error) {
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
 		v.removeColocatedLearners()
 		v.renewMembers()
+		if !v.MayLackFiles {
+			v.IncompleteSinceRecovery = 0
+		} else if !wasIncomplete {
+			v.IncompleteSinceRecovery = evidence.RecoveryCount
+		}
 	}
 	return v, err
 }
@@ -196,6 +202,7 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.MayLackFiles, DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
 			Class: collection.DecodeClass(v.Class), ExpiryMarks: v.ExpiryMarks, MayLackDeletes: v.MayLackDeletes, UnprovenSinceRecovery: v.UnprovenSinceRecovery,
+			IncompleteSinceRecovery: v.IncompleteSinceRecovery,
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.listPins(),
 	}

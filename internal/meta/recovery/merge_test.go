@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -242,6 +244,31 @@ func TestVolumeWithAReinstatedReplicaCanBeConfirmedWithoutItsServer(t *testing.T
 		require.NoError(t, err)
 		require.NotNil(t, findReplica(volume.members, 1, 1), name)
 		require.True(t, volume.getReplicaSet().HasConfirmationQuorum(func(index int) bool { return !isOnServer(volume.members[index].Disk) }), name)
+	}
+}
+
+// The disk of the former replica 1 is gone, and the others list the saved keys.
+func TestOnlyALaterDeclarationKeepsAVolumeIncomplete(t *testing.T) {
+	const disks testDisks = "?XXX"
+	for declarationRecoveryCount, isIncomplete := range []bool{false, true} {
+		described := newTestVolume(1)
+		described.NextReplica, described.Replicas = 5, append(described.Replicas[1:], &protocol.VolumeMember{Id: 4, Disk: 4})
+		all := disks.listEvidence()
+		for _, report := range all {
+			report.Volume, report.SavedKeys = described, &protocol.KeySet{Bitmap: keyZero}
+		}
+		evidence := disks.collectEvidence(0, all...)
+		evidence.RecoveryCount = 1
+		first, err := Merge(evidence)
+		require.NoError(t, err)
+		require.True(t, first.MayLackFiles)
+
+		described.MayLackFiles, described.IncompleteSinceRecovery = true, first.IncompleteSinceRecovery
+		evidence.RecoveryCount, evidence.HasEveryServer = 2, true
+		evidence.MinLossEpoch = (&history.Position{RecoveryCount: uint32(declarationRecoveryCount)}).NewLossEpoch(time.Unix(1, 0))
+		second, err := Merge(evidence)
+		require.NoError(t, err)
+		require.Equal(t, isIncomplete, second.MayLackFiles)
 	}
 }
 
