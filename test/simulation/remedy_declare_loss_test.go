@@ -35,7 +35,7 @@ const unknownIDReleaseTimeout = 15 * time.Second
 
 // Below cluster version 5 the disks do not list each other, so a rebuild from those cannot tell that it has all. No promise is waived.
 var _ = register(&remedies, remedy{name: "give up the unknown ids", pattern: regexp.MustCompile(`Unknown volume ids get 503`), priority: 90, apply: func(s *simulation, _ [][]string) error {
-	s.runUnlocked(func() { time.Sleep(unknownIDReleaseTimeout) })
+	s.sleep(unknownIDReleaseTimeout)
 	if listing, err := callMetadata(s, protocol.ListFiles, new(protocol.ListFilesRequest)); err != nil || !listing.MayLackVolumes || s.hasFencedDisk() {
 		return errNotApplicable
 	}
