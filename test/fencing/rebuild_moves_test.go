@@ -52,6 +52,6 @@ func TestRebuildDuringTwoMovesToleratesAStoppedServer(t *testing.T) {
 		c.waitUntilReady(c.listServers()...)
 		time.Sleep(20 * time.Second)
 		require.False(c.t, slices.ContainsFunc(c.listServers(), func(s *server) bool { return len(listFilesWith(s.copyDisks()[0], "savedsaved")) == 0 }))
-		c.expectKnown503("After a rebuild during two moves, a volume can need one server", http.StatusOK, ids[1])
+		require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(ids[1], c.listServers()...))
 	})
 }
