@@ -8,6 +8,8 @@
 
 **Fix.** Each result has the log's position, and a gateway sends the last one with every request. A node whose log lacks it halts. A position from before a restore belongs to another incarnation, and is ignored.
 
+**Failed attempt.** Checking a log that is still empty. Running gateways then halted a newly restored index, which the system simulation found.
+
 **What remains.** No running process has seen the lost commands. These two executions then leave the same bytes on every disk that is present:
 
 1. A gateway uploads the file of a PUT. Before it sends the command, the site loses power, and the minority of the index nodes stays down.

@@ -56,6 +56,10 @@ func TestWritingGatewayDetectsARollbackOfUnarchivedWrites(t *testing.T) {
 		require.Contains(t, s.joinProblems(), "a gateway has seen commands")
 
 		s.restoreNodes(s.getNewestPoint(), s.hosts)
+		s.storage.setFaults(storageFaults{isDown: true}) // The new log stays empty.
+		_, err = listObjects(t.Context(), gateway, bucketID)
+		require.Error(t, err)
+		s.storage.setFaults(storageFaults{})
 		_, err = listObjects(t.Context(), gateway, bucketID)
 		require.NoError(t, err, "the same gateway uses the restored index")
 	})

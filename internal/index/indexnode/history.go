@@ -63,6 +63,9 @@ func (r *replica) waitUntilConfirmed(ctx context.Context) error {
 
 // checkWitnessedPosition halts the node, and fails, if the log has lost a position that a caller has seen.
 func (r *replica) checkWitnessedPosition(ctx context.Context, position *history.Position) error {
+	if r.log.History().GetPosition() == nil { // Without an incarnation, a position from before a restore would count as lost.
+		return nil
+	}
 	switch relation := r.log.History().Compare(position); {
 	case relation <= history.Replaced, relation == history.Foreign: // The latter precedes a restore.
 		return nil
