@@ -4,14 +4,15 @@
 
 **Symptom.** After a full disk and a restart, the next record continued the torn line, so a delete had no line of JSON. A record that standard error refused was lost.
 
-**Cause.** Only the memory of the process knew of the torn line. A failed write discarded its records, although their requests continued.
+**Cause.** Only the memory of the process knew of the torn line. A request continued although standard error had not accepted its record.
 
-**Fix.** Each append to the file first reads its last byte, and ends an incomplete line. It also syncs the directory of a new file. Records that standard error refuses are kept, and precede the next one.
-Once 16 MiB wait, further deletes and admin commands get 503; at first their records were dropped. A shutdown writes the waiting records, or fails.
+**Fix.** Each append to the file first reads its last byte, and ends an incomplete line. It also syncs the directory of a new file.
+With either output, a delete or an admin command gets 503 unless its record is written. Records that standard error refuses are kept, up to 16 MiB, and precede the next one. A shutdown writes them, or fails.
 
-**What remains.** Without `audit-log`, a process that ends while its standard error is blocked or failing loses the waiting records, and expiry continues without records beyond 16 MiB. A gateway has no disk for them. To refuse every delete whose line is late would make every node depend on the [reader of its log](log-reader-stops-node.md).
-With `audit-log`, no request proceeds without its synced record.
+**Failed attempts.** Requests continued while their records waited in memory. Those were lost when the process ended. A gateway has no disk for them.
+
+**What remains.** Files expire on time whatever the output does, so an expiry can lack its line.
 
 **Tests.** `TestRecordAfterARestartStartsANewLine`, `TestStreamWritesSkippedRecordsOnceItWorksAgain` and those of `blocked_stream_test.go` in `internal/process/audit`.
 
-**Cost.** Two more system calls for each batch of records. Not measured. A node whose log has had no reader for 16 MiB of records refuses deletes until it has one again, or restarts.
+**Cost.** Two more system calls for each batch of records. Not measured. A node refuses deletes and admin commands while [its log has no reader](log-reader-stops-node.md), unless it has `audit-log`. Uploads, reads, heartbeats and the status continue.

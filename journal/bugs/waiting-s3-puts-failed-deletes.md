@@ -1,6 +1,6 @@
 # S3 PUTs that waited in an outage failed deletes
 
-**Found by** a model's reading of the gateway's limiters. A test in simulated time then showed it.
+**Found by** a model's reading of the gateway's limiters. A model tester of histories then showed it on full disks, where 23 of 40 deletes failed.
 
 **Symptom.** While no file could be saved, a delete got 503 `SlowDown`, although it needs only the index.
 

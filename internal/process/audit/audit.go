@@ -3,7 +3,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,7 +22,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// maxPendingBytes bounds the records that wait for a blocked or failing output. Further requests are refused.
+// maxPendingBytes bounds the records that wait for a blocked or failing output.
 const maxPendingBytes = 16 << 20
 
 const flushTimeout = 2 * time.Second
@@ -57,10 +56,9 @@ type batch struct {
 
 // Log is safe for concurrent use. A nil Log records nothing.
 type Log struct {
+	outputName string
 	// write returns the size of the lines that it keeps for its next call.
 	write func([]byte) (backlogSize int, err error)
-	// isRequired makes Record fail with its output.
-	isRequired bool
 	// backlogSize is part of pendingBytes. Only writeBatch uses it.
 	backlogSize  int
 	batches      async.Coalescer[batch]
@@ -68,20 +66,20 @@ type Log struct {
 	failureCount prometheus.Counter
 }
 
-func newLog(write func([]byte) (int, error), registerer prometheus.Registerer) *Log {
-	l := &Log{write: write, failureCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+func newLog(outputName string, write func([]byte) (int, error), registerer prometheus.Registerer) *Log {
+	l := &Log{outputName: outputName, write: write, failureCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "smalti_audit_log_failures_total", Help: "Deletes and admin commands whose audit records could not be written.",
 	})}
 	l.batches.MaxInFlight, l.batches.Process = 1, l.writeBatch
 	return l
 }
 
-// NewStreamLog returns a log whose callers wait for output, but continue if it is blocked or closed, while their records fit in memory.
+// NewStreamLog returns a log whose callers fail unless output, which is standard error, has accepted their records.
 func NewStreamLog(output io.Writer, registerer prometheus.Registerer) *Log {
-	return newLog((&streamWriter{output: output}).writeLines, registerer)
+	return newLog("standard error", (&streamWriter{output: output}).writeLines, registerer)
 }
 
-// streamWriter keeps the lines that it could not write, since their requests have continued, and writes them before the next.
+// streamWriter keeps the lines that it could not write, since those of system events are not repeated, and writes them before the next.
 type streamWriter struct {
 	output  io.Writer
 	backlog []byte
@@ -133,8 +131,7 @@ func appendToFile(path string, lines []byte) (err error) {
 // OpenFileLog returns a log whose callers fail unless their records are synced. It opens path
 // for each batch, so a rotation only renames the file. Only its owner can read the file, because it has file ids.
 func OpenFileLog(path string, registerer prometheus.Registerer) (*Log, error) {
-	l := newLog(func(lines []byte) (int, error) { return 0, appendToFile(path, lines) }, registerer)
-	l.isRequired = true
+	l := newLog("--audit-log", func(lines []byte) (int, error) { return 0, appendToFile(path, lines) }, registerer)
 	if _, err := l.write(nil); err != nil {
 		return nil, fmt.Errorf("--audit-log: %w", err)
 	}
@@ -150,20 +147,10 @@ func (l *Log) Record(ctx context.Context, events ...Event) error {
 	if err != nil {
 		return err
 	}
-	timeout := timeouts.Ping
-	if l.isRequired {
-		timeout = timeouts.Request
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	var queueErr error
-	_, writeErr := async.Await(ctx, func(done func(struct{}, error)) {
-		if queueErr = l.queueRecords(caller, events, done); queueErr != nil {
-			done(struct{}{}, queueErr)
-		}
-	})
-	if queueErr != nil || writeErr != nil && l.isRequired {
-		return rpc.Errorf(rpc.Unavailable, "write the audit log: %v", cmp.Or(queueErr, writeErr))
+	if _, err := async.Await(ctx, func(done func(struct{}, error)) { l.queueRecords(caller, events, done) }); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "write the audit log to %s: %v", l.outputName, err)
 	}
 	return nil
 }
@@ -187,12 +174,11 @@ func (l *Log) Flush() error {
 // RecordSystemEvents does not block, and reports a failure only in the metric, so that files expire on time.
 func (l *Log) RecordSystemEvents(events ...Event) {
 	if l != nil && len(events) > 0 {
-		_ = l.queueRecords(rpc.Caller{Name: rpc.SystemCaller}, events, func(struct{}, error) {})
+		l.queueRecords(rpc.Caller{Name: rpc.SystemCaller}, events, func(struct{}, error) {})
 	}
 }
 
-// queueRecords calls done only if it succeeds.
-func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}, error)) error {
+func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}, error)) {
 	lines, err := encodeRecords(caller, events)
 	if err == nil && l.pendingBytes.Load() >= maxPendingBytes {
 		err = errQueueFull
@@ -200,13 +186,13 @@ func (l *Log) queueRecords(caller rpc.Caller, events []Event, done func(struct{}
 	}
 	if err != nil {
 		l.failureCount.Inc()
-		return err
+		done(struct{}{}, err)
+		return
 	}
 	l.pendingBytes.Add(int64(len(lines)))
 	l.batches.Join(func(next *batch) {
 		next.lines, next.callbacks = append(next.lines, lines...), append(next.callbacks, done)
 	})
-	return nil
 }
 
 func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {

@@ -36,11 +36,10 @@ func TestBlockedStreamBoundsDelayAndMemory(t *testing.T) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
 		log, event := NewStreamLog(writer, prometheus.NewRegistry()), Event{Action: "DeleteObject", Key: strings.Repeat("k", 1<<20)}
-		for index := range 2 * maxPendingBytes / len(event.Key) {
+		for range 2 * maxPendingBytes / len(event.Key) {
 			startTime := time.Now()
-			err := log.Record(context.Background(), event)
-			require.Equal(t, index < maxPendingBytes/len(event.Key), err == nil, "record %d has the error %v", index, err)
-			require.LessOrEqual(t, time.Since(startTime), timeouts.Ping)
+			require.ErrorContains(t, log.Record(context.Background(), event), "write the audit log to standard error")
+			require.LessOrEqual(t, time.Since(startTime), timeouts.Request)
 		}
 		require.Less(t, log.pendingBytes.Load(), int64(maxPendingBytes+2*len(event.Key)))
 	})
@@ -77,8 +76,10 @@ func TestStreamWritesSkippedRecordsOnceItWorksAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		output := &limitedOutput{capacity: 10}
 		log := NewStreamLog(output, prometheus.NewRegistry())
-		require.NoError(t, log.Record(t.Context(), Event{Action: "First"}))
-		require.NoError(t, log.Record(t.Context(), Event{Action: "Second"}))
+		log.RecordSystemEvents(Event{Action: "First"})
+		synctest.Wait()
+		log.RecordSystemEvents(Event{Action: "Second"})
+		synctest.Wait()
 		output.capacity = 1 << 20
 		require.NoError(t, log.Record(t.Context(), Event{Action: "Third"}))
 		require.Regexp(t, `^.{10}\n{"time".*"First"}\n{"time".*"Second"}\n{"time".*"Third"}\n$`, string(output.text))
