@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 )
 
@@ -11,13 +12,29 @@ var ErrNoRecord = errors.New("the disk has neither the file nor space for its to
 // headerTombstoneID is the upload id of a tombstone record that deletes the key in its header.
 const headerTombstoneID = 1
 
-// PersistDelete is Delete for a full disk: it makes the tombstone of key durable within the blocks that are allocated.
-// It fails with ErrNoRecord if the index cannot take a checkpoint, and key has neither a block entry nor a record to overwrite.
-func (r *ReplicaStore) PersistDelete(key uint32) error {
-	if err := r.Delete([]uint32{key}); err != nil {
+// PersistDelete is Delete for a full disk: it makes the tombstones of keys durable within the blocks that are allocated.
+// It fails with ErrNoRecord if the index cannot take a checkpoint, and a key has neither a block entry nor a record to overwrite;
+// the other keys are durable then. Calls take several syncs each, one after the other, so a waiting one ends with ctx.
+func (r *ReplicaStore) PersistDelete(ctx context.Context, keys ...uint32) error {
+	if err := r.persistSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	return r.checkpointOrOverwrite(func() error { return r.overwriteWithTombstone(key) })
+	defer r.persistSlot.Release(1)
+	if err := r.Delete(keys); err != nil {
+		return err
+	}
+	var noRecordErr error
+	err := r.checkpointOrOverwrite(func() error {
+		for _, key := range keys {
+			if err := r.overwriteWithTombstone(key); errors.Is(err, ErrNoRecord) {
+				noRecordErr = err
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, noRecordErr)
 }
 
 // PersistTombstones is PersistDelete for every deleted key. A key without a record is no error.

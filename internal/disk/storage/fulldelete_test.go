@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -24,7 +26,7 @@ func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
 			time.Sleep(3 * journalPeriod) // The journal is removed.
 			memory.SetCapacity(0)
 			for _, key := range []uint32{5, 150, 150, 199} {
-				require.NoError(t, r.PersistDelete(key))
+				require.NoError(t, r.PersistDelete(t.Context(), key))
 				delete(files, key)
 				recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
 				requireReadError(t, recovered, key, ErrDeleted)
@@ -44,8 +46,8 @@ func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
 			mustStore(t, r, oneByteKey, 1)
 			time.Sleep(3 * journalPeriod) // The journal is removed.
 			memory.SetCapacity(0)
-			require.NoError(t, r.PersistDelete(0))
-			err := r.PersistDelete(key)
+			require.NoError(t, r.PersistDelete(t.Context(), 0))
+			err := r.PersistDelete(t.Context(), key)
 			requireReadError(t, r, key, ErrDeleted)
 			recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
 			if key == unusedKey {
@@ -70,7 +72,7 @@ func TestRetainedFileOutlastsItsDurableTombstone(t *testing.T) {
 			time.Sleep(3 * journalPeriod) // The journal is removed.
 			memory.SetCapacity(0)
 			r.RetainFile(key)
-			require.NoError(t, r.PersistDelete(key))
+			require.NoError(t, r.PersistDelete(t.Context(), key))
 			requireReadError(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), key, ErrDeleted)
 			for _, capacity := range []int64{0, 1 << 30} {
 				memory.SetCapacity(capacity)
@@ -131,4 +133,45 @@ func TestListingCorrectsTheTotalsOfAnInterruptedCheckpointOnAFullDisk(t *testing
 			require.Equal(t, stored.Count(), recovered.GetStats().FileCount)
 		})
 	}
+}
+
+func TestDeletesOnAFullDiskLeaveNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount, unusedKey = 200, 200
+		memory := vfs.NewMemory(1)
+		r := openReplica(t, memory)
+		files := storeFiles(t, r, fileCount, 100)
+		time.Sleep(3 * journalPeriod) // The journal is removed.
+		memory.SetCapacity(0)
+		var syncCount atomic.Int32
+		resumed := make(chan struct{})
+		memory.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				syncCount.Add(1)
+				<-resumed
+			}
+			return nil
+		})
+		keys := []uint32{unusedKey}
+		for key := range uint32(fileCount / 2) {
+			keys = append(keys, key)
+			delete(files, key)
+		}
+		result := make(chan error)
+		go func() { result <- r.PersistDelete(t.Context(), keys...) }()
+		synctest.Wait()
+
+		abandoned, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, r.PersistDelete(abandoned, fileCount-1), context.DeadlineExceeded)
+
+		close(resumed)
+		require.ErrorIs(t, <-result, ErrNoRecord)
+		require.Less(t, syncCount.Load(), int32(10), "the keys share their syncs")
+		recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+		for _, key := range keys[1:] {
+			requireReadError(t, recovered, key, ErrDeleted)
+		}
+		requireFiles(t, recovered, files)
+	})
 }

@@ -25,7 +25,7 @@ func TestHolesKeepTombstonesThatTheIndexLacks(t *testing.T) {
 					var deletedKeys []uint32
 					for key := range uint32(fileCount) {
 						if key%250 != 3 {
-							require.NoError(t, r.PersistDelete(key))
+							require.NoError(t, r.PersistDelete(t.Context(), key))
 							deletedKeys = append(deletedKeys, key)
 							delete(files, key)
 						}
@@ -64,7 +64,7 @@ func TestDeleteIsPersistedAfterItsRecordIsPunched(t *testing.T) {
 		memory.SetCapacity(0)
 		require.NoError(t, r.Delete([]uint32{5, 6, 7}))
 		require.ErrorIs(t, r.Compact(t.Context(), nil), ErrNoSpace)
-		require.NoError(t, r.PersistDelete(6))
+		require.NoError(t, r.PersistDelete(t.Context(), 6))
 		requireReadError(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), 6, ErrDeleted)
 	})
 }
@@ -76,7 +76,7 @@ func TestReleasedTombstoneStaysUntilItsCopyIsSynced(t *testing.T) {
 	r.disk.SetTombstoneSync(func() error { return syncErr })
 	storeFiles(t, r, 10, 100)
 	r.ReleaseTombstones()
-	require.NoError(t, r.PersistDelete(5))
+	require.NoError(t, r.PersistDelete(t.Context(), 5))
 	for _, expectedErr := range []error{ErrDeleted, ErrNotFound} {
 		require.NoError(t, r.Compact(t.Context(), nil))
 		r.filesMutex.Lock()

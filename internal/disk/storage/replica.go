@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
@@ -20,6 +22,8 @@ type ReplicaStore struct {
 	// creationNumber is the Disk.createdCount of the first segment's record file.
 	creationNumber int64
 
+	// persistSlot is held by PersistDelete, before any lock.
+	persistSlot *semaphore.Weighted
 	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, overwriteMutex, mutex.
 	compactionMutex sync.Mutex
 	// filesMutex is held to write or scan the index, and to create or remove a file.
@@ -96,7 +100,7 @@ type checkpointSchedule struct {
 }
 
 func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *ReplicaStore {
-	r := &ReplicaStore{disk: d, id: id, salt: d.identity.deriveSalt(id)}
+	r := &ReplicaStore{disk: d, id: id, salt: d.identity.deriveSalt(id), persistSlot: semaphore.NewWeighted(1)}
 	r.index = r.newEmptyIndex()
 	r.committer.replica = r
 	for _, number := range segmentNumbers {

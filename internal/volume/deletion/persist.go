@@ -120,18 +120,16 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 		if err := part.PrepareTombstones(part.keys); err != nil {
 			return err
 		}
-		for _, key := range part.keys {
-			writes.Go(func() error {
-				_, err := async.Await(ctx, func(done func(struct{}, error)) {
-					part.Disk().Tasks().Go(func() { done(struct{}{}, part.Store().PersistDelete(key)) })
-				})
-				if errors.Is(err, storage.ErrNoRecord) {
-					lacksRecord.Store(true)
-					return nil
-				}
-				return err
+		writes.Go(func() error {
+			_, err := async.Await(ctx, func(done func(struct{}, error)) {
+				part.Disk().Tasks().Go(func() { done(struct{}{}, part.Store().PersistDelete(ctx, part.keys...)) })
 			})
-		}
+			if errors.Is(err, storage.ErrNoRecord) {
+				lacksRecord.Store(true)
+				return nil
+			}
+			return err
+		})
 	}
 	if err := writes.Wait(); err != nil || !lacksRecord.Load() {
 		return err
