@@ -270,6 +270,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 
 - [With an `assign` token, an abandoned private file was never deleted](abandoned-private-file-stays.md)
 - [An admin command with several steps could refuse its own effect](admin-command-refused-its-own-steps.md)
+- [The index's archiver trusted a file that it had seen](archiver-trusts-seen-files.md)
 - [An assign token wrote into the index's archive](assign-token-writes-reserved-collection.md)
 - [An audit record was joined to a torn one, or skipped](audit-record-is-joined-or-skipped.md)
 - [A confirmation erased files that no backup had reported](backup-confirms-unreported-erasure.md)
@@ -278,10 +279,12 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A backup failed on ordinary S3 stores](backup-gives-up-on-s3-store.md)
 - [A backup ignored the history of the name index](backup-ignores-index-history.md)
 - [A backup kept deleted files for good](backup-keeps-unnamed-objects.md)
+- [A backup did not count deleted empty S3 objects](backup-misses-deleted-empty-objects.md)
 - [A backup copied nothing without the archive of the name index](backup-needs-index-archive.md)
 - [A backup succeeded without unknown volumes](backup-omits-unknown-volumes.md)
 - [A repair left a damaged object of an earlier state of the index](backup-repair-leaves-index-damage.md)
 - [A backup to an unmounted target succeeded](backup-to-unmounted-target.md)
+- [A bad sector failed all blocks of a shard's read](bad-sector-fails-whole-shard-read.md)
 - [One bucket with large rules stopped the restore](bucket-configuration-blocks-restore.md)
 - [A caller's pool stayed collapsed after an outage](caller-pool-stays-collapsed.md)
 - [A client learned the other metadata nodes 10 s late](client-learns-members-late.md)
@@ -289,7 +292,9 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The check of clock steps stopped an index whose clocks were permitted](clock-guard-stops-index.md)
 - [A clock skew of 4 minutes failed uploads before their expiry](clock-skew-fails-uploads.md)
 - [A clock step on most index nodes expired objects early](clock-step-expires-objects.md)
+- [A clock step on all hosts expired objects early, and its correction froze modification times](clock-step-on-all-hosts-expires-objects.md)
 - [`admin compact` printed `Done.` while a disk had a deleted file, or never exited](compact-overlooks-content.md)
+- [A rebuild with every disk kept its unknown volumes](complete-rebuild-keeps-unknown-volumes.md)
 - [A limited token probed another collection's private file](conditional-delete-probes-private-file.md)
 - [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
 - [One damaged object of the index stopped the whole restore](damaged-index-blocks-restore.md)
@@ -298,12 +303,18 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [After a migration and a rebuild, the ids of a dropped volume got 503 instead of 404](drop-erased-before-the-finalize.md)
 - [An earlier declaration of loss keeps files at 503 after a rebuild with every server](earlier-declaration-defeats-second-rebuild.md)
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
+- [A node of an earlier restore halted the index](earlier-restore-halts-index.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
 - [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
+- [Some encodings failed at every attempt](encodings-that-never-end.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
 - [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
 - [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
+- [A file id got two owners in the index](file-id-gets-two-owners.md)
+- [The first S3 write after a long outage of the index failed at once](first-write-after-lease-expiry-failed.md)
+- [Full disks or a maintenance kept deleted files in stripes](full-cluster-keeps-stripe-garbage.md)
+- [Deletes keep failing after full disks have space again](full-disk-deletes-leave-a-backlog.md)
 - [After an index restore on full disks, deletes freed nothing](full-disks-keep-index-garbage.md)
 - [Full disks or a low max-file-size stopped the index's archive](full-disks-stop-index-archive.md)
 - [A gateway let caches keep expiring files](gateway-inherits-cache-age.md)
@@ -316,20 +327,27 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A backup that became incomplete still confirmed an erasure](incomplete-backup-confirms-erasure.md)
 - [One fault stopped the index's archive](index-archive-stops.md)
 - [The index's repair commands erased without evidence](index-erases-without-evidence.md)
+- [An index node exited at an unreadable sector, or on a full disk](index-exits-at-disk-errors.md)
+- [An outage of the index ended a backup's hold](index-outage-ends-hold.md)
+- [A rollback of the index by its last seconds was undetected](index-rollback-of-last-seconds.md)
 - [One wrong clock and two stopped nodes froze or advanced the index's time](index-time-follows-stale-reports.md)
 - [A write at the end of an index outage was backdated](index-write-is-backdated.md)
 - [A late copy of an admin command undid a later command](late-admin-command-undoes-later-one.md)
 - [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
+- [Limits of the import and the backup that stay](limits-of-direct-requests-and-backups.md)
 - [`ls --except` missed an id that follows digits](list-misses-id-after-digits.md)
 - [A lost disk joins a rebuild after a clock step](loss-epoch-after-a-clock-step.md)
+- [The files of a lost import volume could not be imported again](lost-import-volume-is-not-copied-again.md)
 - [The index had no restore point for minutes, and looked healthy](lost-index-checkpoint-goes-unnoticed.md)
 - [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
 - [A maintenance blocked `ok-to-stop` during a conversion](maintenance-blocks-ok-to-stop.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
+- [A new volume gets a replica on a fenced disk](new-volume-on-fenced-disk.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
 - [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
+- [One process confirms a setting for two servers](one-process-counts-as-two-servers.md)
 - [The simulation reports an orphan after a waiver (open in the check)](orphan-after-waiver-in-simulation.md)
 - [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
 - [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
@@ -338,18 +356,25 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A paused gateway took its prefetched ids for new](paused-gateway-uses-old-ids.md)
 - [A presigned copy emptied its target](presigned-copy-empties-target.md)
 - [A PUT during a restore replaced saved content](put-during-restore.md)
+- [An assign with `rack` used a rack in maintenance](rack-assign-ignores-maintenance.md)
 - [A rebuild forgot the removed disks](rebuild-forgets-removed-disks.md)
 - [A rebuild from replaced servers serves deleted files](rebuild-from-replaced-servers.md)
+- [A rebuild without one server leaves the last uploads undecided](rebuild-leaves-files-undecided.md)
 - [A rebuild could lose an acknowledged reservation of volume ids](rebuild-loses-reservation.md)
+- [A rebuild put one server in two moves of a volume](rebuild-puts-one-server-in-two-moves.md)
 - [An imported file with a recorded delete was reported as erased](recorded-delete-keeps-imported-file.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
+- [Unused reservations made empty disks answer 507](reservations-cause-507.md)
 - [A volume server exits after a rebuild](restart-after-rebuild-exits.md)
 - [A restart forgot that a shard was corrupt](restart-forgets-corrupt-shard.md)
+- [Restarted index nodes took the time of two wrong clocks](restarted-index-takes-wrong-clocks.md)
 - [A restore cut the names that release 0.1.0 had stored](restore-cut-windows-paths.md)
 - [A restore brought deleted imported files back](restore-revives-imported-files.md)
 - [A restore revived revoked S3 access keys](restore-revives-revoked-access-keys.md)
+- [A restore revived revoked read keys and public buckets](restore-revives-revoked-read-access.md)
 - [A restore took the state of an import volume that the source had lost](restore-took-lost-import-state.md)
-- [A peer kept its commit marks in one run (open)](retained-marks-test-fails-rarely.md)
+- [A repeated admin command refused the effect of its own steps](resumed-admin-command-is-refused.md)
+- [A replica that is repaired after the seal is never recorded as verified](retained-marks-test-fails-rarely.md)
 - [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
 - [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
 - [An idle gateway applied replaced CORS rules](s3-expired-cors-rules.md)
@@ -358,6 +383,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [S3 accepted conditions and digests that it did not check](s3-ignored-conditions.md)
 - [XML bodies, listings and bucket configurations escaped a gateway's memory limit](s3-memory-outside-the-limit.md)
 - [S3 refused Terraform and older SDKs](s3-refused-ordinary-clients.md)
+- [A multipart object that was copied onto itself kept its ETag](s3-self-copy-kept-multipart-etag.md)
 - [Salvage exited with 0 although saved files were missing](salvage-exits-0-without-saved-files.md)
 - [Deleted files returned after a salvage and a waiver](salvage-omits-deletes.md)
 - [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
@@ -365,6 +391,8 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
 - [The simulated operator deletes files instead of declaring a loss](simulated-deletes-delay-remedies.md)
 - [Three seeds failed through the simulation itself](simulation-seeds-of-0.4.1.md)
+- [Two simultaneous commits damaged a backup in a store without `If-None-Match`](simultaneous-commits-damage-backup.md)
+- [The loss of one of two zones stopped all uploads](single-rack-zone-takes-no-uploads.md)
 - [A skipped map left an imported volume at 503](skipped-import-map.md)
 - [A long file was never restored over a slow link](slow-link-blocks-restore.md)
 - [A slow clock lowered the stated time of a file](slow-server-lowers-stated-time.md)
@@ -372,17 +400,23 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
 - [Two runbooks left a failing index and a healthy status](status-hides-failing-index.md)
 - [The status page contradicted the command and itself](status-page-contradictions.md)
+- [Stripes that no longer fitted the racks stayed forever](stripes-outlast-their-topology.md)
 - [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
 - [A `Put` that returned `ErrTooLarge` took effect](too-large-put-takes-effect.md)
+- [A transient state returned encoded volumes to replicas](transient-absence-retires-stripes.md)
 - [A tus HEAD got 503 in an overload, and 507 at a quota](tus-head-refusal-restarted-uploads.md)
 - [tus ignored `Upload-Checksum`, and a 503 to `HEAD` restarted uploads](tus-ignored-checksums.md)
+- [A tus file joined two contents](tus-joined-two-contents.md)
 - [Behind a proxy, a tus upload got a URL that did not work](tus-location-behind-a-proxy.md)
 - [A tus upload lost the collection or the expiry of its assign](tus-lost-the-class-of-its-assign.md)
 - [A repeated tus upload succeeded with the id of a deleted file](tus-returned-a-deleted-file.md)
 - [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
+- [One unavailable volume kept a backup from completing](unavailable-volume-stops-backup.md)
 - [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
-- [Upgraded gateways can starve one of 0.4.0 (open)](upgraded-gateways-starve-old-gateway.md)
+- [Upgraded gateways starved one of 0.4.0](upgraded-gateways-starve-old-gateway.md)
 - [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
+- [S3 PUTs that waited in an outage failed deletes](waiting-s3-puts-failed-deletes.md)
 - [A waiver discarded an import's map although its stripe was intact](waiver-discarded-map-in-stripe.md)
 - [A waiver made the forwarded files of a private collection public](waiver-publishes-private-imported-files.md)
+- [Any cookie deleted an empty forwarded file](wrong-cookie-deletes-empty-forwarded-file.md)
