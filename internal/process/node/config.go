@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/process/ballast"
@@ -90,9 +89,8 @@ func (c *ProcessConfig) NormalizeProcess() error {
 		return fmt.Errorf("--zone: %w", err)
 	}
 	for i, origin := range c.CORSOrigins {
-		c.CORSOrigins[i] = strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
-		if c.CORSOrigins[i] != "*" && !strings.Contains(origin, "://") {
-			return fmt.Errorf("--cors-origins: %q has no scheme, expected an origin such as https://example.com", origin)
+		if c.CORSOrigins[i], err = parseOrigin(origin); err != nil {
+			return fmt.Errorf("--cors-origins: %w; expected * or an origin such as https://example.com", err)
 		}
 	}
 	if c.IdleTimeout != 0 && c.IdleTimeout < minIdleTimeout {
