@@ -69,11 +69,8 @@ func (versionCommand) Run(ctx *kong.Context) error {
 	return nil
 }
 
-func main() {
-	config.LimitHeapToCgroup()
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	parser := kong.Must(&commands{},
+func newParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&commands{},
 		kong.Name("smalti"),
 		kong.Description("An object store whose metadata runs on a leaderless replicated log."),
 		kong.Vars{"version": "smalti " + version.Get()},
@@ -83,11 +80,29 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+}
+
+// flagsWithEmptyValues may be empty, because that widens no selection, and changes neither privacy nor expiry.
+var flagsWithEmptyValues = []string{"name", "content-type", "description", "absent", "unused", "keep-volumes", "restore-point"}
+
+func parseArguments(parser *kong.Kong, arguments []string) (*kong.Context, error) {
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		return nil, err
+	}
+	return command, config.CheckEmptyValues(command, flagsWithEmptyValues...)
+}
+
+func main() {
+	config.LimitHeapToCgroup()
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	parser := newParser(ctx)
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
-	command, err := parser.Parse(arguments)
+	command, err := parseArguments(parser, arguments)
 	if err != nil {
 		parser.Errorf("%s (see --help)", err)
 		os.Exit(cli.ExitUsage)

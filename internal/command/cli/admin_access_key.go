@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -72,8 +71,6 @@ func (c *createAccessKeyCommand) newAccessKey() (*schema.AccessKey, error) {
 		key.BucketNames = append(key.BucketNames, name)
 	}
 	switch {
-	case c.Bucket != nil && len(key.BucketNames) == 0:
-		return nil, errors.New("--bucket is empty; omit it to permit all buckets")
 	case !accessKeyIDPattern.MatchString(key.Id):
 		return nil, fmt.Errorf("--id is %q, expected 3 to 128 letters, digits, dots, underscores and hyphens", key.Id)
 	case !secretPattern.MatchString(key.Secret):

@@ -66,10 +66,7 @@ func (c *createTokenCommand) newNamedToken() (token *protocol.NamedToken, text s
 	token = &protocol.NamedToken{
 		Name: strings.TrimSpace(c.Name), Hash: hash[:], Scope: uint32(scope), CreatedAtUnix: now.Unix(), ExpiresAtUnix: now.Add(c.ValidFor.toDuration()).Unix(),
 	}
-	isBlank := func(name string) bool { return strings.TrimSpace(name) == "" }
-	if c.Collection != nil && len(c.Collection) == 0 || slices.ContainsFunc(c.Collection, isBlank) {
-		return nil, "", fmt.Errorf("--collection has an empty name; omit it to permit all collections, or name %q", collection.DefaultName)
-	} else if c.ValidFor == 0 {
+	if c.ValidFor == 0 {
 		return nil, "", errors.New("--valid-for is 0, expected a positive duration")
 	}
 	for _, typed := range c.Collection {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -31,8 +30,6 @@ type listFilter struct {
 func (c *ListCommand) findCollection(ctx context.Context, s *session) (*string, error) {
 	if c.Collection == nil {
 		return nil, nil
-	} else if strings.TrimSpace(*c.Collection) == "" {
-		return nil, MarkUsageError(fmt.Errorf("--collection is empty; the default collection is named %q", collection.DefaultName))
 	}
 	name, err := collection.ParseName(*c.Collection)
 	if err != nil {
