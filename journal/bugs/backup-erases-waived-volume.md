@@ -6,7 +6,7 @@
 
 **Cause.** A dropped volume has no tombstones, and the backup took every drop for the delete of all its files.
 
-**Fix.** The log lists the volumes that were dropped with all disks lost. Their files count as missing, as do those of any drop across a diverged history, or after a loss at cluster version 4.
+**Fix.** The log lists the volumes that were dropped with all disks lost. Their files count as missing. [Where the list may be incomplete](restore-revives-dropped-volume.md), a drop suspends erasure.
 
 **Test.** `TestBackupKeepsTheFilesOfAWaivedVolume`, `TestBackupErasesAVolumeWhoseFilesWereDeleted`.
 

@@ -132,14 +132,59 @@ func TestBackupErasesAVolumeWhoseFilesWereDeleted(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
 		c.requireBackup(config)
-		c.sealImmediately(id)
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
-		c.waitUntil("the volume is dropped", func() bool {
-			time.Sleep(5 * time.Second)
-			export, err := protocol.ExportVolume.Call(c.t.Context(), c.admin, &protocol.ExportVolumeRequest{Volume: c.parseVolume(id)})
-			return err == nil && export.IsDropped
-		})
+		c.deleteLastFile(servers[0], id)
 		require.Empty(c.t, c.requireBackup(config).ErasureRefusal)
 		require.Nil(c.t, c.requireBackup(config).FindVolume(c.parseVolume(id)))
+	})
+}
+
+// deleteLastFile returns once the volume of id is dropped.
+func (c *cluster) deleteLastFile(target *server, id string) {
+	c.sealImmediately(id)
+	c.expect(http.StatusAccepted, http.MethodDelete, target, id, "")
+	c.waitUntil("the volume is dropped", func() bool {
+		time.Sleep(5 * time.Second)
+		export, err := protocol.ExportVolume.Call(c.t.Context(), c.admin, &protocol.ExportVolumeRequest{Volume: c.parseVolume(id)})
+		return err == nil && export.IsDropped
+	})
+}
+
+func TestFilesOfADroppedVolumeStayDeletedAcrossADivergence(t *testing.T) {
+	for name, diverge := range map[string]func(*cluster){
+		"declaration": func(c *cluster) { c.declareLoss() },
+		"rebuild":     func(c *cluster) { c.rebuildFromRunningServers() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+				c.requireBackup(config)
+				c.deleteLastFile(servers[0], id)
+				diverge(c)
+				time.Sleep(5 * time.Second)
+				for range 2 {
+					manifest, err := c.runBackup(config)
+					require.NotNil(c.t, manifest, err)
+					require.Contains(c.t, manifest.ErasureRefusal, "a diverged history")
+					summary := manifest.FindVolume(c.parseVolume(id))
+					require.Zero(c.t, summary.GetLiveCount())
+					require.NotZero(c.t, summary.GetOldestDeletionMs(), "the file is retained until a confirmation")
+				}
+			})
+		})
+	}
+}
+
+func TestBackupKeepsTheFilesOfAVolumeThatIsWaivedAfterARebuild(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+		first := c.requireBackup(config)
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		c.replaceAllServers()
+		c.declareLoss()
+		require.NoError(c.t, c.tryAcceptLoss(id))
+		manifest := c.requireBackup(config)
+		require.EqualValues(c.t, 1, manifest.FindVolume(c.parseVolume(id)).GetLiveCount())
+		require.Equal(c.t, first.GetStartTime(), manifest.GetDeletesTime(), "the tombstones of the volume are lost")
 	})
 }

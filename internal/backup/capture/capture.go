@@ -24,7 +24,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/target"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -204,10 +203,9 @@ func drawRunID() uint64 { return rand.Uint64() | 1 }
 
 func (b *backup) newRun() *repository.Run {
 	hasDiverged := b.start.HasDiverged
-	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
 	run := &repository.Run{
 		Id: drawRunID(), IsConfirmed: b.confirmed.hasCause(repository.RefusalCause_MISSING_FILES, "") && !hasDiverged,
-		HasUnexplainedDrops: hasDiverged || mayLackWaivers, AcceptsUnavailableVolumes: true,
+		AcceptsUnavailableVolumes: true,
 	}
 	if !hasDiverged && describeOmission(b.start) == "" && len(b.listUnconfirmedCauses()) == 0 {
 		run.ErasureTimeMs = b.start.EarliestTimeMs - b.Retention.Milliseconds()
@@ -272,8 +270,14 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 	causes := b.listUnconfirmedCauses()
 	if b.start.HasDiverged || end.HasDiverged {
 		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, "the metadata was rebuilt or restored, or a loss was declared")
+	} else if volumeCount := b.countUnexplainedDrops(manifest); volumeCount > 0 {
+		description := fmt.Sprintf("%d volumes were dropped, and cluster version 4 does not record whether by a waiver", volumeCount)
+		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, description)
 	}
-	causes.addMissingFiles(manifest)
+	if causes.addMissingFiles(manifest) {
+		// The cluster has lost the later tombstones of those files too.
+		manifest.OutdatedSinceMs = max(1, b.previous.GetDeletesTime().UnixMilli())
+	}
 	if err := index.addToManifest(ctx, manifest, &causes); err != nil {
 		return err
 	}

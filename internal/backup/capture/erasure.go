@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // minMassDeleteCount keeps the deletes of a small collection from suspending erasure.
@@ -64,7 +65,7 @@ func (r refusal) joinTexts() string {
 }
 
 // addMissingFiles adds a cause if a volume of manifest has files that the cluster has lost.
-func (r *refusal) addMissingFiles(manifest *repository.Manifest) {
+func (r *refusal) addMissingFiles(manifest *repository.Manifest) (isAdded bool) {
 	var missingCount uint64
 	for _, summary := range manifest.Volumes {
 		missingCount += summary.MissingCount
@@ -73,6 +74,20 @@ func (r *refusal) addMissingFiles(manifest *repository.Manifest) {
 		description := fmt.Sprintf("the cluster had neither saved nor deleted %d files of the backup", missingCount)
 		r.addDivergence(manifest, repository.RefusalCause_MISSING_FILES, description)
 	}
+	return missingCount > 0
+}
+
+// countUnexplainedDrops counts the volumes of manifest whose drop since the previous backup may be a waiver before cluster version 5.
+func (b *backup) countUnexplainedDrops(manifest *repository.Manifest) (volumeCount int) {
+	if version.Cluster(b.previous.GetCluster().GetClusterVersion()) >= version.Cluster5 || manifest.Cluster.GetPosition().GetLossEpoch() == 0 {
+		return 0
+	}
+	for _, summary := range manifest.Volumes {
+		if summary.IsDropped && summary.DeletedCount > b.previous.FindVolume(summary.Volume).GetDeletedCount() {
+			volumeCount++
+		}
+	}
+	return volumeCount
 }
 
 // listRecentDeletes returns those deletes of the previous manifest that still count toward a mass delete.

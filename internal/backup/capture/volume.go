@@ -147,13 +147,13 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (unexpired bitmap.Bitmap,
 	record.Tombstones = record.Tombstones.Subtract(live)
 	record.Tombstones.AddAll(v.export.Deleted)
 	gone, now := wasLive.Subtract(live), time.UnixMilli(v.export.LatestTimeMs)
-	isDropADelete := v.isDropADelete()
+	droppedKeys := v.listKeysDeletedByDrop()
 	var deleted, missing bitmap.Bitmap
 	for key := range gone.Keys() {
 		switch {
 		case collection.Marks(record.Description.ExpiryMarks).HasExpired(key, now):
 			deleted.Add(key)
-		case isDropADelete || record.Tombstones.Contains(key):
+		case droppedKeys.Contains(key) || record.Tombstones.Contains(key):
 			deleted.Add(key)
 			unexpired.Add(key)
 		default:
@@ -168,6 +168,7 @@ func (v *volumeCopy) recordDeletes(live bitmap.Bitmap) (unexpired bitmap.Bitmap,
 		missing = nil
 	}
 	record.Tombstones.AddAll(deleted)
+	record.MissingKeys = missing
 	record.Deletions = append(record.Deletions, &repository.Deletion{Generation: v.generation, TimeMs: now.UnixMilli(), Keys: slices.Collect(deleted.Keys())})
 	return unexpired, uint64(missing.Count())
 }
@@ -224,10 +225,14 @@ func (v *volumeCopy) readCurrentMap(ctx context.Context) ([]needlemap.Entry, err
 	return entries, err
 }
 
-// isDropADelete reports whether the cluster has dropped the volume since all its files were deleted, and not for a waiver.
-func (v *volumeCopy) isDropADelete() bool {
-	mayBeWaiver := v.export.IsWaived || v.run.HasUnexplainedDrops || v.previous.GetMissingCount() > 0
-	return v.export.IsDropped && !mayBeWaiver
+// listKeysDeletedByDrop returns the live keys of a dropped volume, except for those that the cluster is known to have lost.
+// The log can lack the record of a waiver only in the cases that suspend erasure.
+func (v *volumeCopy) listKeysDeletedByDrop() bitmap.Bitmap {
+	lacksMissingKeys := v.previous.GetMissingCount() > 0 && v.record.MissingKeys.Count() == 0 // As in a record of release 0.4.0.
+	if !v.export.IsDropped || v.export.IsWaived || lacksMissingKeys {
+		return nil
+	}
+	return v.record.ListLiveKeys().Subtract(v.record.MissingKeys)
 }
 
 // pruneDeletions leaves the keys that are stored and have a tombstone.

@@ -159,7 +159,7 @@ type Manifest struct {
 	Omission string `protobuf:"bytes,11,opt,name=omission,proto3" json:"omission,omitempty"`
 	// The start_time_ms of the last backup whose cleanup has examined the objects of all generations, or 0.
 	FullCleanupTimeMs int64 `protobuf:"varint,12,opt,name=full_cleanup_time_ms,json=fullCleanupTimeMs,proto3" json:"full_cleanup_time_ms,omitempty"`
-	// Unless 0, some volumes keep an earlier record, and lack the deletes after this time, which precedes start_time_ms.
+	// Unless 0, some volumes keep an earlier record or have missing files, and lack the deletes after this time, which precedes start_time_ms.
 	OutdatedSinceMs int64 `protobuf:"varint,13,opt,name=outdated_since_ms,json=outdatedSinceMs,proto3" json:"outdated_since_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -575,7 +575,9 @@ type VolumeRecord struct {
 	// No key is in two of them.
 	Segments []*Segment `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The files of the segments that have a tombstone, oldest first.
-	Deletions     []*Deletion `protobuf:"bytes,4,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions []*Deletion `protobuf:"bytes,4,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// The files of VolumeSummary.missing_count, encoded like tombstones. Release 0.4.0 omits them.
+	MissingKeys   []uint64 `protobuf:"fixed64,5,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *VolumeRecord) GetSegments() []*Segment {
 func (x *VolumeRecord) GetDeletions() []*Deletion {
 	if x != nil {
 		return x.Deletions
+	}
+	return nil
+}
+
+func (x *VolumeRecord) GetMissingKeys() []uint64 {
+	if x != nil {
+		return x.MissingKeys
 	}
 	return nil
 }
@@ -844,8 +853,12 @@ type IndexPoint struct {
 	SupersededTimeMs int64 `protobuf:"varint,3,opt,name=superseded_time_ms,json=supersededTimeMs,proto3" json:"superseded_time_ms,omitempty"`
 	// When a backup found that the index had deleted the files which only this and earlier points name, or 0. The retention starts then.
 	CollectedTimeMs int64 `protobuf:"varint,4,opt,name=collected_time_ms,json=collectedTimeMs,proto3" json:"collected_time_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in smalti.index.State. Release 0.4.0 omits it.
+	ParentHistoryId int64 `protobuf:"varint,5,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
+	// An empty index has replaced this state, and no operator has confirmed that. Its objects are live.
+	IsReplaced    bool `protobuf:"varint,6,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexPoint) Reset() {
@@ -904,6 +917,20 @@ func (x *IndexPoint) GetCollectedTimeMs() int64 {
 		return x.CollectedTimeMs
 	}
 	return 0
+}
+
+func (x *IndexPoint) GetParentHistoryId() int64 {
+	if x != nil {
+		return x.ParentHistoryId
+	}
+	return 0
+}
+
+func (x *IndexPoint) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
 }
 
 type IndexFile struct {
@@ -994,8 +1021,6 @@ type Run struct {
 	ErasureTimeMs int64 `protobuf:"varint,2,opt,name=erasure_time_ms,json=erasureTimeMs,proto3" json:"erasure_time_ms,omitempty"`
 	// The operator has confirmed the files that the previous manifest counts as missing.
 	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	// The cluster cannot tell which drops since the previous manifest were waivers.
-	HasUnexplainedDrops bool `protobuf:"varint,4,opt,name=has_unexplained_drops,json=hasUnexplainedDrops,proto3" json:"has_unexplained_drops,omitempty"`
 	// The coordinator reads RangeResult.unavailable_volumes. Release 0.4.0 does not, so its other hosts must fail instead.
 	AcceptsUnavailableVolumes bool `protobuf:"varint,5,opt,name=accepts_unavailable_volumes,json=acceptsUnavailableVolumes,proto3" json:"accepts_unavailable_volumes,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -1049,13 +1074,6 @@ func (x *Run) GetErasureTimeMs() int64 {
 func (x *Run) GetIsConfirmed() bool {
 	if x != nil {
 		return x.IsConfirmed
-	}
-	return false
-}
-
-func (x *Run) GetHasUnexplainedDrops() bool {
-	if x != nil {
-		return x.HasUnexplainedDrops
 	}
 	return false
 }
@@ -1337,14 +1355,15 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"mapVersion\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12(\n" +
-	"\x10is_map_unsettled\x18\x0e \x01(\bR\x0eisMapUnsettled\"\xdf\x01\n" +
+	"\x10is_map_unsettled\x18\x0e \x01(\bR\x0eisMapUnsettled\"\x82\x02\n" +
 	"\fVolumeRecord\x12D\n" +
 	"\vdescription\x18\x01 \x01(\v2\".smalti.protocol.VolumeDescriptionR\vdescription\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x02 \x03(\x06R\n" +
 	"tombstones\x122\n" +
 	"\bsegments\x18\x03 \x03(\v2\x16.smalti.backup.SegmentR\bsegments\x125\n" +
-	"\tdeletions\x18\x04 \x03(\v2\x17.smalti.backup.DeletionR\tdeletions\"9\n" +
+	"\tdeletions\x18\x04 \x03(\v2\x17.smalti.backup.DeletionR\tdeletions\x12!\n" +
+	"\fmissing_keys\x18\x05 \x03(\x06R\vmissingKeys\"9\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"W\n" +
@@ -1360,26 +1379,28 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\vaccess_keys\x18\x03 \x03(\fR\n" +
 	"accessKeys\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x12;\n" +
-	"\x1aremoved_empty_object_count\x18\x05 \x01(\x04R\x17removedEmptyObjectCount\"\xa1\x01\n" +
+	"\x1aremoved_empty_object_count\x18\x05 \x01(\x04R\x17removedEmptyObjectCount\"\xee\x01\n" +
 	"\n" +
 	"IndexPoint\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x03R\thistoryId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
 	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12*\n" +
-	"\x11collected_time_ms\x18\x04 \x01(\x03R\x0fcollectedTimeMs\"\xc0\x01\n" +
+	"\x11collected_time_ms\x18\x04 \x01(\x03R\x0fcollectedTimeMs\x12*\n" +
+	"\x11parent_history_id\x18\x05 \x01(\x03R\x0fparentHistoryId\x12\x1f\n" +
+	"\vis_replaced\x18\x06 \x01(\bR\n" +
+	"isReplaced\"\xc0\x01\n" +
 	"\tIndexFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x06object\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06object\x12,\n" +
 	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12\"\n" +
 	"\radded_time_ms\x18\x04 \x01(\x03R\vaddedTimeMs\x12\x1b\n" +
-	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\xd4\x01\n" +
+	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\xa6\x01\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0ferasure_time_ms\x18\x02 \x01(\x03R\rerasureTimeMs\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x122\n" +
-	"\x15has_unexplained_drops\x18\x04 \x01(\bR\x13hasUnexplainedDrops\x12>\n" +
-	"\x1baccepts_unavailable_volumes\x18\x05 \x01(\bR\x19acceptsUnavailableVolumes\"\xbe\x01\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12>\n" +
+	"\x1baccepts_unavailable_volumes\x18\x05 \x01(\bR\x19acceptsUnavailableVolumesJ\x04\b\x04\x10\x05\"\xbe\x01\n" +
 	"\bProgress\x126\n" +
 	"\avolumes\x18\x04 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x129\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1d.smalti.backup.PendingSegmentR\bsegments\x129\n" +

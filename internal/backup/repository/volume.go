@@ -15,6 +15,7 @@ import (
 type Volume struct {
 	Description *protocol.VolumeDescription
 	Tombstones  bitmap.Bitmap
+	MissingKeys bitmap.Bitmap
 	Segments    []*StoredSegment
 	Deletions   []*Deletion
 }
@@ -36,7 +37,7 @@ func decodeVolume(summary *VolumeSummary, plaintext []byte) (*Volume, error) {
 	if record.Description.GetId() != summary.Volume || len(record.Description.GetSecret()) != fileid.SecretSize {
 		return nil, fmt.Errorf("%w: %s does not describe volume %d", ErrDamaged, summary.Record.GetName(), summary.Volume)
 	}
-	volume := &Volume{Description: record.Description, Tombstones: record.Tombstones, Deletions: record.Deletions}
+	volume := &Volume{Description: record.Description, Tombstones: record.Tombstones, MissingKeys: record.MissingKeys, Deletions: record.Deletions}
 	for _, encoded := range record.Segments {
 		segment, err := DecodeSegment(encoded)
 		if err != nil {
@@ -50,7 +51,7 @@ func decodeVolume(summary *VolumeSummary, plaintext []byte) (*Volume, error) {
 // WriteVolume stores a record. It returns a summary with the fields that follow from the record.
 func (r *Repository) WriteVolume(ctx context.Context, generation uint64, volume *Volume) (_ *VolumeSummary, err error) {
 	description := volume.Description
-	record := &VolumeRecord{Description: description, Tombstones: volume.Tombstones, Deletions: volume.Deletions}
+	record := &VolumeRecord{Description: description, Tombstones: volume.Tombstones, MissingKeys: volume.MissingKeys, Deletions: volume.Deletions}
 	summary := &VolumeSummary{
 		Volume: description.Id, Collection: description.Class.GetCollection(),
 		ImportSource: description.Import.GetSource(), MapVersion: description.Import.GetMapVersion(), IsArchive: description.Import.GetIsArchive(),

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -16,7 +17,7 @@ const maxTargetCount = 1024
 
 func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
 
-// GetBackupRecord returns nil unless a backup has begun since the bootstrap or the last rebuild. The caller must not modify the result.
+// GetBackupRecord returns nil unless a backup has begun, or a waiver has dropped a volume, since the bootstrap or the last rebuild. The caller must not modify the result.
 func (s *State) GetBackupRecord() *protocol.BackupRecord { return s.current.Load().backup.Load() }
 
 func (t transition) recordBackup(record *protocol.BackupRecord) error {
@@ -27,7 +28,7 @@ func (t transition) recordBackup(record *protocol.BackupRecord) error {
 	next := &protocol.BackupRecord{
 		VolumeCeiling: max(previous.GetVolumeCeiling(), record.GetVolumeCeiling()), StartTimeUnix: max(previous.GetStartTimeUnix(), record.GetStartTimeUnix()),
 	}
-	if previous == nil && next.VolumeCeiling < t.nextVolume.Load()-1 {
+	if previous.GetVolumeCeiling() == 0 && next.VolumeCeiling < t.nextVolume.Load()-1 {
 		return newInvalidError("the ceiling %d is below the volume id %d", next.VolumeCeiling, t.nextVolume.Load()-1)
 	}
 	if t.version.Get() >= version.Cluster5 {
@@ -43,8 +44,8 @@ func (t transition) recordBackup(record *protocol.BackupRecord) error {
 
 // recordWaivedDrop lets a backup tell the drop of volume from the delete of all its files. It precedes the drop's publication.
 func (t transition) recordWaivedDrop(volume *Volume) {
-	if previous := t.backup.Load(); previous != nil && t.version.Get() >= version.Cluster5 && t.areAllDisksLost(volume) {
-		next := proto.CloneOf(previous)
+	if t.version.Get() >= version.Cluster5 && t.areAllDisksLost(volume) {
+		next := proto.CloneOf(cmp.Or(t.backup.Load(), new(protocol.BackupRecord))) // A rebuilt log has backups that it does not know.
 		next.WaivedVolumes = append(next.WaivedVolumes, volume.ID)
 		t.backup.Store(next)
 	}
