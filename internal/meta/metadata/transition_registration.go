@@ -169,6 +169,9 @@ func (t transition) acquireDisk(server *Server, status *protocol.DiskStatus, off
 		owner = owner.clone()
 		released := owner.FindDisk(status.Disk)
 		released.Missing, released.Draining = true, false // The drain follows the disk.
+		if t.isUngrantedSource(*released) {
+			released.Token = t.slot
+		}
 		t.revokeServer(owner)
 	}
 	if disk.Generation != 0 && !slices.Contains(offer.GetGenerations(), disk.Generation) {

@@ -38,18 +38,23 @@ func (t transition) displaceServer(s *Server) {
 }
 
 // forgetUnusedDisks is forgetEmptyMissingDisks, but from cluster version 3 on it ends no drain: the disk or the server may return.
+// It also keeps a source of the last rebuild until its first grant, since that disk would be fenced without its record.
 func (t transition) forgetUnusedDisks(s *Server) {
-	var drainedDisks []Disk
+	var keptDisks []Disk
 	for _, disk := range s.Disks {
-		if disk.Draining && disk.Missing && disk.IsEmpty() {
-			drainedDisks = append(drainedDisks, disk)
+		if (disk.Draining || t.isUngrantedSource(disk)) && disk.Missing && disk.IsEmpty() {
+			keptDisks = append(keptDisks, disk)
 		}
 	}
 	wasDraining := s.Draining
 	s.forgetEmptyMissingDisks()
 	if t.version.Get() >= version.Cluster3 {
-		s.Disks, s.Draining = append(s.Disks, drainedDisks...), wasDraining
+		s.Disks, s.Draining = append(s.Disks, keptDisks...), wasDraining
 	}
+}
+
+func (t transition) isUngrantedSource(disk Disk) bool {
+	return t.version.Get() >= version.Cluster5 && disk.Admission == DiskRebuildSource && disk.Token == 0
 }
 
 // forgetEmptyMissingDisks also removes a server that others have left without a disk.

@@ -33,6 +33,12 @@ func newUnregisteredSession(t *testing.T, metadataAddress string) *Session {
 	})
 }
 
+func TestWaitForAHeartbeatEndsWithTheSession(t *testing.T) {
+	s := newUnregisteredSession(t, startFakeNode(t, func(*rpc.Server) {}))
+	s.cancel()
+	require.ErrorIs(t, s.PublishReclaimReports(t.Context()), context.Canceled)
+}
+
 func TestMetadataThatChecksNoPositionIsRefused(t *testing.T) {
 	s := newUnregisteredSession(t, startFakeNode(t, func(server *rpc.Server) {
 		protocol.ListVolumes.Handle(server, func(context.Context, *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {

@@ -34,6 +34,10 @@ func (s *Session) PublishReclaimReports(ctx context.Context) error {
 	defer cancel()
 	startTime := time.Now()
 	for s.RequestHeartbeat(); !s.HasSyncedWithin(time.Since(startTime)); {
+		// The caller holds a disk open, and the context of its call outlasts the close of the disks.
+		if err := s.ctx.Err(); err != nil {
+			return fmt.Errorf("the session has ended without a heartbeat: %w", err)
+		}
 		if !async.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("no heartbeat has succeeded: %w", ctx.Err())
 		}
