@@ -39,18 +39,17 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
 	request := c.encodeID(id)
 	request.ForwardedToken = auth.GetForwardedToken(ctx)
-	mayBeDeleted := false
+	var history writeHistory
 	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, request)
-		size, mayBeDeleted = int64(response.GetSize()), mayBeDeleted || errors.Is(err, rpc.ErrHedged)
+		size = int64(response.GetSize())
+		history.recordAttempt(err)
 		return err
 	})
 	if errors.Is(err, errVolumeDropped) {
 		return 0, nil
-	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeDeleted {
-		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have deleted the file; the others refused: %s", err.Error())
 	}
-	return size, err
+	return size, history.convertRefusal(err)
 }
 
 // abandonedSet tracks the background deletes.

@@ -103,6 +103,21 @@ func selectFailure(previous, current error) error {
 	return current
 }
 
+// writeHistory keeps the refusal of a token from being reported for a write that an earlier attempt may have applied.
+type writeHistory struct{ mayBeApplied bool }
+
+func (h *writeHistory) recordAttempt(err error) {
+	h.mayBeApplied = h.mayBeApplied || errors.Is(err, rpc.ErrHedged) || isTransient(err) && !errors.Is(err, errDeferred)
+}
+
+// convertRefusal returns the error to report for a write whose last error is err.
+func (h *writeHistory) convertRefusal(err error) error {
+	if code := rpc.CodeOf(err); h.mayBeApplied && (code == rpc.Unauthenticated || code == rpc.PermissionDenied) {
+		return rpc.Errorf(rpc.Unavailable, "an attempt without an answer may have taken effect; another was refused: %s", err.Error())
+	}
+	return err
+}
+
 func parseID(text string) (fileid.ID, error) {
 	id, err := fileid.ParseAny(text)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -73,5 +74,31 @@ func TestFramedPutReturnsNoSpaceOnlyIfOneReplicaGotIt(t *testing.T) {
 			_, err = store.Put(t.Context(), assignment, strings.NewReader("photo"), Attributes{})
 			require.ErrorIs(t, err, test.expected)
 		})
+	}
+}
+
+func TestUploadWaitsForSpaceOnlyWhileMemoryIsFree(t *testing.T) {
+	const memoryLimit, refusalCount = 1 << 20, 3
+	for usedBytes, expected := range map[int]error{0: ErrInvalid, memoryLimit * 9 / 10: ErrNoSpace} {
+		var assignCount atomic.Int32
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		listener := httptest.NewServer(server)
+		t.Cleanup(listener.Close)
+		t.Cleanup(server.Close)
+		protocol.Assign.Handle(server, func(context.Context, *protocol.AssignRequest) (*protocol.AssignResponse, error) {
+			if assignCount.Add(1) <= refusalCount {
+				return nil, rpc.Errorf(rpc.NoSpace, "no space")
+			}
+			return nil, rpc.Errorf(rpc.InvalidArgument, "the assign was repeated")
+		})
+		store, err := New(Config{Addresses: []string{listener.Listener.Addr().String()}})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		budget := bufferpool.NewBudget(memoryLimit)
+		require.NoError(t, budget.Reserve(usedBytes, bufferpool.ShareRequest))
+		store.ServeRemoteCallers(func(context.Context) bool { return false })
+		store.WatchMemory(nil, budget)
+		_, err = store.Upload(t.Context(), bytes.NewReader(make([]byte, 2<<20)), Attributes{})
+		require.ErrorIs(t, err, expected)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -59,5 +60,38 @@ func TestWriteIsUnauthorizedOnlyIfNoAttemptCanTakeEffect(t *testing.T) {
 			err = store.Delete(t.Context(), assignment.ID)
 			require.ErrorIs(t, err, test.expected)
 		})
+	}
+}
+
+func TestWriteIsNotUnauthorizedAfterARetryWithUnknownOutcome(t *testing.T) {
+	for _, code := range []rpc.Code{rpc.Unauthenticated, rpc.PermissionDenied} {
+		var requestCount atomic.Int32
+		refuseRequest := func() error {
+			if requestCount.Add(1) == 1 {
+				return rpc.Errorf(rpc.Unavailable, "the commit has timed out")
+			}
+			return rpc.Errorf(code, "the token is revoked")
+		}
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		listener := httptest.NewServer(server)
+		t.Cleanup(listener.Close)
+		t.Cleanup(server.Close)
+		address := listener.Listener.Addr().String()
+		protocol.Lookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			return &protocol.LookupResponse{Locations: []*protocol.Location{{Address: address}}}, nil
+		})
+		protocol.Put.Handle(server, func(context.Context, *protocol.PutRequest) (*protocol.FileInfo, error) { return nil, refuseRequest() })
+		protocol.Remove.Handle(server, func(context.Context, *protocol.FileID) (*protocol.RemoveResponse, error) { return nil, refuseRequest() })
+		store, err := New(Config{Addresses: []string{address}})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+
+		id := fileid.ID{Volume: 1, BatchCount: 1}.String()
+		_, err = store.Put(t.Context(), Assignment{ID: id}, strings.NewReader("photo"), Attributes{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NotErrorIs(t, err, ErrUnauthorized)
+		requestCount.Store(0)
+		require.ErrorIs(t, store.Delete(t.Context(), id), ErrUnavailable)
+		require.ErrorIs(t, store.Delete(t.Context(), id), ErrUnauthorized, "the only attempt was refused")
 	}
 }

@@ -70,17 +70,23 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 		attemptsLeft int
 		// isSent is set once current has been sent.
 		isSent bool
+		// isAssignRefused is set if the last attempt got no id for lack of space.
+		isAssignRefused bool
 	)
 	assign := ids.assign
 	if ids.shouldPrefetch(body) {
 		assign = ids.assignAhead
 	}
 	isRetryable := func(err error) bool {
+		if isAssignRefused && c.outages != nil && c.outages.isLowOnMemory(body.getCallKind()) {
+			return false // Uploads to other collections need the memory of body.
+		}
 		return isTransient(err) || needsNewID(err) && !strings.HasSuffix(err.Error(), protocol.QuotaMarker)
 	}
 	attempt := func() (err error) {
 		if attemptsLeft == 0 {
-			if current, err = assign(ctx); err != nil {
+			current, err = assign(ctx)
+			if isAssignRefused = rpc.CodeOf(err) == rpc.NoSpace; err != nil {
 				return err
 			}
 			attemptsLeft, isSent = attemptsPerID, false
@@ -213,14 +219,14 @@ func (c *Client) PutWithRenewal(
 	}
 	defer body.close()
 	var info FileInfo
-	mayBeStored := false
+	var history writeHistory
 	scope := newFileScope(body.getCallKind(), id)
 	err = c.transferToReplicas(ctx, scope, id, &body.sends, func(replicas []*rpc.Client) error {
 		err := c.limitPut(ctx, scope, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})
-		mayBeStored = mayBeStored || errors.Is(err, rpc.ErrHedged)
+		history.recordAttempt(err)
 		if !hasRefusedToken(err) || renewToken == nil || !body.isRepeatable() {
 			return err
 		}
@@ -237,9 +243,8 @@ func (c *Client) PutWithRenewal(
 		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
 	} else if isRefusalPartial(err, body, assignment.Token) {
 		err = rpc.Errorf(rpc.Sealed, "another attempt may have stored the content: %s (%s)", rpc.SealedMarker, err.Error())
-	} else if rpc.CodeOf(err) == rpc.Unauthenticated && mayBeStored {
-		err = rpc.Errorf(rpc.Unavailable, "a replica that did not answer may have stored the content; the others refused it: %s", err.Error())
 	}
+	err = history.convertRefusal(err)
 	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)
 }
