@@ -16,7 +16,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/process/node"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // downloadPrivateFile reads a file through a gateway, whose connections to the volume servers are reset after 20 s.
@@ -64,9 +63,5 @@ func TestGatewayResumesAPrivateDownload(t *testing.T) {
 }
 
 func TestGatewayResumesAPrivateDownloadAfterItsTokenHasExpired(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		err := c.downloadPrivateFile(5 * time.Second)
-		const title = "A gateway cannot resume a private download after its token has expired"
-		knownbug.ExpectFailure(c.t, title, io.ErrUnexpectedEOF.Error(), func(t require.TestingT) { require.NoError(t, err) })
-	})
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(5*time.Second)) })
 }

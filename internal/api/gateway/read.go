@@ -25,7 +25,7 @@ const (
 // remoteFile adapts the client's sequential ranges to blobapi.File.
 type remoteFile struct {
 	server *Server
-	// client has the caller's read token, and getRange is one of its methods.
+	// client has the caller's read token, and getRange is one of its methods until that token ends.
 	client        *client.Client
 	getRange      func(ctx context.Context, id string, offset, length int64) (*client.File, error)
 	info          client.FileInfo
@@ -115,6 +115,11 @@ func (f *remoteFile) closeSource() {
 func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error {
 	f.closeSource()
 	file, err := f.getRange(ctx, f.info.ID, offset, length)
+	if rpc.CodeOf(err) == rpc.Unauthenticated && f.info.ETag != "" {
+		// A replica accepted the caller's token when the download started, so the gateway's own may continue it.
+		f.getRange = f.server.client.GetRangeAsOwner
+		file, err = f.getRange(ctx, f.info.ID, offset, length)
+	}
 	if err != nil {
 		return err
 	}
@@ -154,6 +159,13 @@ func (f *remoteFile) fillWindow(ctx context.Context, offset, length int64) (err 
 		err = f.openRange(ctx, offset, max(length, 2*(f.sourceEnd-f.sourceStart)))
 	}
 	if err != nil {
+		return err
+	}
+	if err = f.readSource(largeBufferSize); rpc.CodeOf(err) != rpc.Unauthenticated {
+		return err
+	}
+	// The client could not resume the range at another replica with the token that opened it.
+	if err := f.openRange(ctx, offset, f.sourceEnd-offset); err != nil {
 		return err
 	}
 	return f.readSource(largeBufferSize)
