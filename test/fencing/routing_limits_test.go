@@ -98,8 +98,7 @@ func TestRedirectedDeleteAvoidsAServerThatIsCutOffFromItsPeers(t *testing.T) {
 			statuses = append(statuses, status)
 		}
 		c.expect(http.StatusAccepted, http.MethodDelete, others[0], id, "")
-		knownbug.ExpectFailure(c.t, "Redirects can lead to a server that is cut off from its peers", `\{503, 503, 503, 503, 503\} does not contain 202`,
-			func(t require.TestingT) { require.Contains(t, statuses, http.StatusAccepted) })
+		require.Equal(c.t, slices.Repeat([]int{http.StatusAccepted}, len(statuses)), statuses)
 	})
 }
 

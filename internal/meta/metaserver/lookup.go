@@ -141,10 +141,11 @@ func (s *Server) checkFileDecided(volume *metadata.Volume, key uint32) error {
 		"if its copies differ, delete it with smalti rm", readstate.DescribeWaiver(volume.ID))
 }
 
-// listLocations returns the servers that have the volume, reachable ones first.
+// listLocations returns the servers that have the volume, reachable ones first, and of those the ones that reach their peers.
 // It omits replicas whose disk is gone.
 func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupResponse, error) {
 	locations := make([]*protocol.Location, 0, len(volume.Replicas))
+	var isolated []*protocol.Location
 	var unreachable []*metadata.Server
 	// The order depends on the volume, which spreads the clients that take the first location.
 	start := int(volume.ID)
@@ -152,12 +153,15 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 		replica := volume.Replicas[(start+offset)%len(volume.Replicas)]
 		switch server := s.state.Server(replica.Server); {
 		case !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID):
-		case s.liveness.IsReachable(server.ID):
-			locations = append(locations, server.Location)
-		default:
+		case !s.liveness.IsReachable(server.ID):
 			unreachable = append(unreachable, server)
+		case s.liveness.IsIsolated(server.ID):
+			isolated = append(isolated, server.Location)
+		default:
+			locations = append(locations, server.Location)
 		}
 	}
+	locations = append(locations, isolated...)
 	if locations = append(locations, s.state.ListLocationsByRecency(unreachable)...); len(locations) == 0 {
 		return nil, readstate.RefuseLost.Refusal(volume.ID)
 	}
