@@ -926,8 +926,10 @@ func (x *IssueReadTokenResponse) GetToken() string {
 type ClockReading struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	UnixNanoseconds int64                  `protobuf:"varint,1,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last time on which a metadata node has seen a majority agree, advanced by its monotonic clock. Optional.
+	AgreedTime    *ClockBounds `protobuf:"bytes,2,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockReading) Reset() {
@@ -965,6 +967,13 @@ func (x *ClockReading) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
+}
+
+func (x *ClockReading) GetAgreedTime() *ClockBounds {
+	if x != nil {
+		return x.AgreedTime
+	}
+	return nil
 }
 
 // ExpireFileRequest deletes a file if a majority of the metadata nodes' clocks has reached its expiry.
@@ -1206,9 +1215,11 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\x12'\n" +
 	"\x0fforwarded_token\x18\x03 \x01(\tR\x0eforwardedToken\".\n" +
 	"\x16IssueReadTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"9\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"x\n" +
 	"\fClockReading\x12)\n" +
-	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\"'\n" +
+	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12=\n" +
+	"\vagreed_time\x18\x02 \x01(\v2\x1c.smalti.protocol.ClockBoundsR\n" +
+	"agreedTime\"'\n" +
 	"\x11ExpireFileRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\"\x81\x01\n" +
 	"\vClockBounds\x12:\n" +
@@ -1260,11 +1271,12 @@ var file_internal_cluster_protocol_collection_proto_depIdxs = []int32{
 	17, // 5: smalti.protocol.ConfigureCollectionRequest.guard:type_name -> smalti.protocol.CommandGuard
 	0,  // 6: smalti.protocol.CollectionStatus.settings:type_name -> smalti.protocol.Collection
 	9,  // 7: smalti.protocol.ListCollectionsResponse.collections:type_name -> smalti.protocol.CollectionStatus
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 8: smalti.protocol.ClockReading.agreed_time:type_name -> smalti.protocol.ClockBounds
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_collection_proto_init() }

@@ -41,21 +41,36 @@ type round struct {
 	startTime, endTime time.Time
 }
 
+// extrapolate returns the bounds at now, by the monotonic clock.
+func (r *round) extrapolate(now time.Time) Bounds {
+	return Bounds{Earliest: r.bounds.Earliest.Add(now.Sub(r.endTime)), Latest: r.bounds.Latest.Add(now.Sub(r.startTime))}
+}
+
+func encodeBounds(bounds Bounds) *protocol.ClockBounds {
+	return &protocol.ClockBounds{EarliestUnixNanoseconds: bounds.Earliest.UnixNano(), LatestUnixNanoseconds: bounds.Latest.UnixNano()}
+}
+
 // narrowBounds excludes the times that both the median and an earlier precise round refute. So one wrong clock
 // among those of a bare majority changes nothing. precise is advanced by the monotonic clock.
 func (r *round) narrowBounds(precise *round) {
-	earliest := precise.bounds.Earliest.Add(r.startTime.Sub(precise.endTime))
-	latest := precise.bounds.Latest.Add(r.startTime.Sub(precise.startTime))
-	candidates := []time.Time{r.bounds.Clamp(earliest), r.bounds.Clamp(latest), r.median}
-	r.bounds = Bounds{Earliest: slices.MinFunc(candidates, time.Time.Compare), Latest: slices.MaxFunc(candidates, time.Time.Compare)}
+	continued := precise.extrapolate(r.startTime)
+	r.bounds = encloseTimes(r.bounds.Clamp(continued.Earliest), r.bounds.Clamp(continued.Latest), r.median)
+}
+
+func encloseTimes(times ...time.Time) Bounds {
+	return Bounds{Earliest: slices.MinFunc(times, time.Time.Compare), Latest: slices.MaxFunc(times, time.Time.Compare)}
 }
 
 // NewQuorum returns a Quorum, and serves the readings of readClock to the other nodes, and its bounds to the volume servers.
 func NewQuorum(server *rpc.Server, peers *rpc.Pool, listMembers func() []string, readClock func() time.Time) *Quorum {
-	protocol.ReadClock.HandleInline(server, func(_ *protocol.Empty, responder rpc.Responder[protocol.ClockReading]) {
-		responder.Reply(&protocol.ClockReading{UnixNanoseconds: readClock().UnixNano()}, nil)
-	})
 	q := &Quorum{peers: peers, listMembers: listMembers}
+	protocol.ReadClock.HandleInline(server, func(_ *protocol.Empty, responder rpc.Responder[protocol.ClockReading]) {
+		reading := &protocol.ClockReading{UnixNanoseconds: readClock().UnixNano()}
+		if precise := q.lastPreciseRound.Load(); precise != nil {
+			reading.AgreedTime = encodeBounds(precise.extrapolate(time.Now()))
+		}
+		responder.Reply(reading, nil)
+	})
 	q.rounds.MaxInFlight = 2
 	q.rounds.Process = func(callbacks *[]func(Bounds, error)) {
 		bounds, err := q.runRound()
@@ -65,7 +80,7 @@ func NewQuorum(server *rpc.Server, peers *rpc.Pool, listMembers func() []string,
 	}
 	protocol.ReadClockBounds.Handle(server, func(ctx context.Context, _ *protocol.Empty) (*protocol.ClockBounds, error) {
 		bounds, err := q.ReadBounds(ctx)
-		return &protocol.ClockBounds{EarliestUnixNanoseconds: bounds.Earliest.UnixNano(), LatestUnixNanoseconds: bounds.Latest.UnixNano()}, err
+		return encodeBounds(bounds), err
 	})
 	return q
 }
@@ -100,11 +115,14 @@ func (q *Quorum) EstimateTime() time.Time {
 
 func (q *Quorum) runRound() (Bounds, error) {
 	startTime := time.Now()
-	readings, majorityCount, err := q.readClocks()
+	readings, agreedTimes, majorityCount, err := q.readClocks()
 	if err != nil {
 		return Bounds{}, err
 	}
 	result := &round{timebounds.Compute(readings, majorityCount), timebounds.FindMedian(readings), startTime, time.Now()}
+	if len(agreedTimes) > 0 { // A node that has restarted continues the time of its peers.
+		q.lastPreciseRound.CompareAndSwap(nil, &round{bounds: encloseTimes(agreedTimes...), startTime: startTime, endTime: result.endTime})
+	}
 	if result.bounds.IsPrecise() {
 		q.lastPreciseRound.Store(result)
 	} else if precise := q.lastPreciseRound.Load(); precise != nil {
@@ -114,8 +132,8 @@ func (q *Quorum) runRound() (Bounds, error) {
 	return result.bounds, nil
 }
 
-// readClocks returns at least majorityCount readings.
-func (q *Quorum) readClocks() (readings []time.Time, majorityCount int, err error) {
+// readClocks returns at least majorityCount readings. agreedTimes has both bounds of each protocol.ClockReading.AgreedTime.
+func (q *Quorum) readClocks() (readings, agreedTimes []time.Time, majorityCount int, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Request)
@@ -133,6 +151,9 @@ func (q *Quorum) readClocks() (readings []time.Time, majorityCount int, err erro
 		if reading == nil {
 			continue
 		}
+		if agreed := reading.AgreedTime; agreed != nil {
+			agreedTimes = append(agreedTimes, time.Unix(0, agreed.EarliestUnixNanoseconds), time.Unix(0, agreed.LatestUnixNanoseconds))
+		}
 		if readings = append(readings, time.Unix(0, reading.UnixNanoseconds)); len(readings) < majorityCount {
 			continue
 		}
@@ -144,7 +165,7 @@ func (q *Quorum) readClocks() (readings []time.Time, majorityCount int, err erro
 		}
 	}
 	if len(readings) < majorityCount {
-		return nil, 0, rpc.Errorf(rpc.Unavailable, "only %d of %d metadata nodes reported their clocks", len(readings), len(members))
+		return nil, nil, 0, rpc.Errorf(rpc.Unavailable, "only %d of %d metadata nodes reported their clocks", len(readings), len(members))
 	}
-	return readings, majorityCount, nil
+	return readings, agreedTimes, majorityCount, nil
 }
