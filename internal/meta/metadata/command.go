@@ -128,6 +128,25 @@ func VolumeConflictKey(volume uint32) uint64 {
 	return protocol.PackFile(volume, math.MaxUint32)
 }
 
+// drainKeyMask keeps the results of DrainConflictKey apart from those of VolumeConflictKey, so that no lookup waits for a drain.
+const drainKeyMask = 1 << 31
+
+// DrainConflictKey is the conflict key of the end of a volume's assigns, from cluster version 5 on.
+func DrainConflictKey(volume uint32) uint64 { return VolumeConflictKey(volume ^ drainKeyMask) }
+
+// ParseDrainConflictKey is the inverse of DrainConflictKey. A result of VolumeConflictKey gives an unrelated volume.
+func ParseDrainConflictKey(key uint64) (volume uint32, isDrain bool) {
+	volume, _ = protocol.UnpackFile(key)
+	return volume ^ drainKeyMask, key == VolumeConflictKey(volume)
+}
+
+func (s *State) appendDrainKey(keys []uint64, volume uint32) []uint64 {
+	if s.ClusterVersion() < version.Cluster5 {
+		return keys
+	}
+	return append(keys, DrainConflictKey(volume))
+}
+
 // IsDeleteConflictKey reports whether a conflict key is that of a deleted file.
 func IsDeleteConflictKey(key uint64) bool {
 	volume, _ := protocol.UnpackFile(key)
@@ -141,13 +160,14 @@ const (
 	changeVolumesField       = 9
 	configureImportsField    = 11
 	changeImportField        = 12
+	recordRestartField       = 14
 	configureCollectionField = 50
 	changeRestoreField       = 91
 	guardedCommandField      = 100
 )
 
 // AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set, an import or a collection,
-// and takeovers of a disk have keys. The other commands change nothing that a lookup
+// drains and takeovers of a disk have keys. The other commands change nothing that a lookup
 // of an existing file returns, so no read waits for their position in the order.
 func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 	switch field, _, _ := protowire.ConsumeTag(encoded); field {
@@ -173,11 +193,17 @@ func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 		if request := s.decode(encoded).GetChangeImport().GetRequest(); changesImportLookups(request.GetAction()) {
 			keys = append(keys, VolumeConflictKey(request.GetSource()))
 		}
+	case recordRestartField:
+		for _, volume := range s.decode(encoded).GetRecordRestart().GetVolumes() {
+			keys = s.appendDrainKey(keys, volume)
+		}
 	case changeVolumesField:
 		for _, change := range s.decode(encoded).GetChangeVolumes().Changes {
 			switch change.Action {
 			case VolumeChange_ADD_REPLICA, VolumeChange_REMOVE_REPLICA, VolumeChange_DROP:
 				keys = append(keys, VolumeConflictKey(change.Volume))
+			case VolumeChange_DRAIN, VolumeChange_SEAL:
+				keys = s.appendDrainKey(keys, change.Volume)
 			}
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver/keypool"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -21,7 +23,7 @@ const maxIDsPerAssign = 4096
 const (
 	// maxCoveredLag is within the margin of a seal.
 	maxCoveredLag = time.Second
-	// Up to maxAssignLag, an assign waits lagTimeout for the total order, and then shortens the lifetime of its ids.
+	// Up to maxAssignLag, an assign waits lagTimeout for the total order, and then avoids the volumes that may be draining.
 	maxAssignLag = 10 * time.Second
 	lagTimeout   = 50 * time.Millisecond
 )
@@ -63,7 +65,7 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 	if err := read.resolveClass(ctx, &request); err != nil {
 		return nil, time.Time{}, err
 	}
-	runs, err = read.takeCurrentKeys(ctx, runs, request)
+	runs, lifetimeReduction, err := read.takeUndrainedKeys(ctx, runs, request, excessLag)
 	if err != nil {
 		return nil, time.Time{}, err
 	}
@@ -72,7 +74,7 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 		assignedCount += run.IDCount
 	}
 	s.metrics.assigns.Add(float64(assignedCount))
-	return runs, s.clock.EstimateTime().Add(time.Until(read.deadline) + s.policy.AssignLifetime - requestTimeout - excessLag), nil
+	return runs, s.clock.EstimateTime().Add(time.Until(read.deadline) + s.policy.AssignLifetime - requestTimeout - lifetimeReduction), nil
 }
 
 // limitLag catches up if the node's state may be older than maxCoveredLag, and returns by how much it still may.
@@ -89,6 +91,29 @@ func (r linearizableRead) limitLag(ctx context.Context, lag time.Duration) (exce
 		return 0, nil
 	}
 	return lag - maxCoveredLag, nil
+}
+
+// takeUndrainedKeys avoids the volumes whose drain this node has not applied. If it has no others, or the round
+// cannot show drains, the ids must expire sooner by excessLag, which is a result of limitLag.
+func (r linearizableRead) takeUndrainedKeys(
+	ctx context.Context, runs []keypool.Run, request assignRequest, excessLag time.Duration,
+) (_ []keypool.Run, lifetimeReduction time.Duration, err error) {
+	if excessLag == 0 || r.server.state.ClusterVersion() < version.Cluster5 {
+		runs, err = r.takeCurrentKeys(ctx, runs, request)
+		return runs, excessLag, err
+	}
+	var drainingVolumes []uint32
+	for _, conflict := range r.round.Conflicts {
+		if volume, isDrain := metadata.ParseDrainConflictKey(conflict.Key); isDrain {
+			drainingVolumes = append(drainingVolumes, volume)
+		}
+	}
+	request.avoidedVolumes = slices.Concat(request.avoidedVolumes, drainingVolumes)
+	runs, err = r.takeCurrentKeys(ctx, runs, request)
+	if slices.ContainsFunc(runs, func(run keypool.Run) bool { return slices.Contains(drainingVolumes, run.Volume) }) {
+		return runs, excessLag, err
+	}
+	return runs, 0, err
 }
 
 // takeCurrentKeys returns no locations that predate an acknowledged move.
