@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/tus"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/clientlinks"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
@@ -61,6 +63,7 @@ type Server struct {
 	authorities *atomic.Pointer[x509.CertPool]
 	index       *indexclient.Client
 	tus         *tus.Handler
+	links       clientlinks.Reporter
 	*authorizer
 	uploader                                    uploader
 	deleteLimiter                               *admission.DeleteLimiter
@@ -92,6 +95,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		deleteLimiter: environment.Admission.NewGatewayDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
 	store.WatchMemory(s.readBuffers, s.uploader.buffers)
+	s.links = clientlinks.Reporter{Metadata: store.MetadataNodes(), Address: config.Address, Zone: environment.Zone, IsGateway: true}
 	s.index = indexclient.Connect(store.MetadataNodes())
 	s.index.WatchMemory(s.readBuffers, s.uploader.buffers)
 	if s.tus, err = s.newTusHandler(environment); err != nil {
@@ -157,7 +161,10 @@ func (s *Server) WriteRefusal(w http.ResponseWriter, r *http.Request, err error)
 
 // Run closes the lease on the index when ctx ends, and then the client, whose connections that needs.
 func (s *Server) Run(ctx context.Context) error {
+	var reports sync.WaitGroup
+	reports.Go(func() { s.links.Run(ctx) })
 	s.index.Run(ctx)
+	reports.Wait()
 	s.tus.Close()
 	return s.client.Close()
 }

@@ -39,3 +39,6 @@ func CallProbeUpload(ctx context.Context, peers *rpc.Pool, address string, reque
 	}
 	return nil
 }
+
+// ReportLinks is a procedure of a metadata node, from release 0.4.1. It needs no majority.
+var ReportLinks = rpc.Declare[LinkReport, LinkReportResponse](168, "ReportLinks", rpc.RoleAssigner)

@@ -223,6 +223,130 @@ func (x *Padding) GetContent() []byte {
 	return nil
 }
 
+// LinkReport shows a metadata node that a volume server or gateway reaches it.
+type LinkReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn at the start of the process.
+	ProcessId uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The address on which the process listens.
+	Address   string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone      string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	IsGateway bool   `protobuf:"varint,4,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	// The addresses of the index nodes that have just answered a gateway's ping.
+	ReachedIndexNodes []string `protobuf:"bytes,5,rep,name=reached_index_nodes,json=reachedIndexNodes,proto3" json:"reached_index_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LinkReport) Reset() {
+	*x = LinkReport{}
+	mi := &file_internal_cluster_protocol_probe_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkReport) ProtoMessage() {}
+
+func (x *LinkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_probe_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
+func (*LinkReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_probe_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LinkReport) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *LinkReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LinkReport) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *LinkReport) GetIsGateway() bool {
+	if x != nil {
+		return x.IsGateway
+	}
+	return false
+}
+
+func (x *LinkReport) GetReachedIndexNodes() []string {
+	if x != nil {
+		return x.ReachedIndexNodes
+	}
+	return nil
+}
+
+type LinkReportResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IndexAddresses []string               `protobuf:"bytes,1,rep,name=index_addresses,json=indexAddresses,proto3" json:"index_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LinkReportResponse) Reset() {
+	*x = LinkReportResponse{}
+	mi := &file_internal_cluster_protocol_probe_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkReportResponse) ProtoMessage() {}
+
+func (x *LinkReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_probe_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkReportResponse.ProtoReflect.Descriptor instead.
+func (*LinkReportResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_probe_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LinkReportResponse) GetIndexAddresses() []string {
+	if x != nil {
+		return x.IndexAddresses
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_probe_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
@@ -237,7 +361,18 @@ const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
 	"\x14CheckInboundResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontentB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xa8\x01\n" +
+	"\n" +
+	"LinkReport\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"is_gateway\x18\x04 \x01(\bR\tisGateway\x12.\n" +
+	"\x13reached_index_nodes\x18\x05 \x03(\tR\x11reachedIndexNodes\"=\n" +
+	"\x12LinkReportResponse\x12'\n" +
+	"\x0findex_addresses\x18\x01 \x03(\tR\x0eindexAddressesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_probe_proto_rawDescOnce sync.Once
@@ -251,12 +386,14 @@ func file_internal_cluster_protocol_probe_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_probe_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_probe_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_protocol_probe_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_protocol_probe_proto_goTypes = []any{
 	(*ProbeUploadRequest)(nil),   // 0: smalti.protocol.ProbeUploadRequest
 	(*CheckInboundRequest)(nil),  // 1: smalti.protocol.CheckInboundRequest
 	(*CheckInboundResponse)(nil), // 2: smalti.protocol.CheckInboundResponse
 	(*Padding)(nil),              // 3: smalti.protocol.Padding
+	(*LinkReport)(nil),           // 4: smalti.protocol.LinkReport
+	(*LinkReportResponse)(nil),   // 5: smalti.protocol.LinkReportResponse
 }
 var file_internal_cluster_protocol_probe_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -277,7 +414,7 @@ func file_internal_cluster_protocol_probe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_probe_proto_rawDesc), len(file_internal_cluster_protocol_probe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/clientlinks"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -24,6 +25,27 @@ func TestStopMustLeaveAConnectedMajority(t *testing.T) {
 	require.NoError(t, err)
 	o.assess([]error{nil})
 	require.Contains(t, o.Warnings, "Nodes of the metadata that get no answer from ready peers: m1, m2")
+}
+
+func TestStopMustLeaveEachGatewayAnIndexNode(t *testing.T) {
+	o := newZonedOverview("abc", "abc", "abc")
+	gateway := clientlinks.Client{ProcessID: 1, Description: "gateway g0", Zone: "a", ReachedIndexNodes: []string{"i0"}}
+	for _, node := range o.Metadata {
+		node.Report.Clients = []clientlinks.Client{gateway}
+	}
+	_, err := o.CheckQuorumsWithout(&protocol.ServerSelector{Server: "i0"})
+	require.ErrorContains(t, err, "the gateway g0 reaches the index node i0, and none of the remaining ones")
+	for _, selector := range []*protocol.ServerSelector{{Server: "i1"}, {Server: "m0"}, {Zone: "a"}, {Zone: "b"}} {
+		_, err := o.CheckQuorumsWithout(selector)
+		require.NoError(t, err, selector)
+	}
+}
+
+func TestMetadataNodesOfAnEarlierReleaseRefuseNoStop(t *testing.T) {
+	o := newZonedOverview("---", "", "---")
+	o.Metadata[0].Report.Clients = []clientlinks.Client{{ProcessID: 1}}
+	_, err := o.CheckQuorumsWithout(&protocol.ServerSelector{Server: "m0"})
+	require.NoError(t, err)
 }
 
 func TestCutBetweenVolumeServersIsAProblem(t *testing.T) {

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/clientlinks"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 )
@@ -82,6 +83,8 @@ type NodeReport struct {
 	Zone    string `json:"zone"`
 	// SilentPeers has the indexes of the nodes that have not answered this one as voters recently.
 	SilentPeers []int `json:"silentPeers"`
+	// Clients has the volume servers and gateways that reach the node. It is nil before release 0.4.1.
+	Clients []clientlinks.Client `json:"clients"`
 	// NotReady is why the node refuses requests, or empty.
 	NotReady     string `json:"notReady"`
 	AppliedIndex uint64 `json:"appliedIndex"`

@@ -14,6 +14,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/clientlinks"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -57,11 +58,15 @@ type service struct {
 	clusterID      string
 	environment    node.Environment
 	indexAddresses []string
+	clients        *clientlinks.Registry
 }
 
 // Wrap returns metadata with the page at "/".
 func Wrap(metadata MetadataService, clusterID string, environment node.Environment, indexAddresses ...string) node.Service {
-	return &service{MetadataService: metadata, clusterID: clusterID, environment: environment, indexAddresses: indexAddresses}
+	return &service{
+		MetadataService: metadata, clusterID: clusterID, environment: environment, indexAddresses: indexAddresses,
+		clients: clientlinks.NewRegistry(environment.RPC, indexAddresses),
+	}
 }
 
 func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -130,7 +135,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 func (s *service) buildReport(ctx context.Context) *NodeReport {
 	status := s.GetLogStatus()
 	report := &NodeReport{
-		Zone:    s.environment.Zone,
+		Zone: s.environment.Zone, Clients: s.clients.ListClients(),
 		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
 		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
 		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(),

@@ -21,8 +21,8 @@ type quorumMember struct {
 	silentPeers []int
 }
 
-// countConnectedMembers counts the members that have a majority of groupSize nodes among members.
-func countConnectedMembers(members []quorumMember, groupSize int) (connectedCount int) {
+// listConnectedMembers returns the members that have a majority of groupSize nodes among members.
+func listConnectedMembers(members []quorumMember, groupSize int) (connected []quorumMember) {
 	for _, member := range members {
 		linkCount := 0
 		for _, peer := range members {
@@ -31,10 +31,10 @@ func countConnectedMembers(members []quorumMember, groupSize int) (connectedCoun
 			}
 		}
 		if 2*linkCount > groupSize {
-			connectedCount++
+			connected = append(connected, member)
 		}
 	}
-	return connectedCount
+	return connected
 }
 
 // quorumGroup is the nodes of one role, a majority of which must be ready.
@@ -108,23 +108,28 @@ func (o *Overview) addServersWithoutZone(problems *problemList) {
 }
 
 // CheckQuorumsWithout fails unless the metadata and the index keep a majority of ready, connected nodes without those that selector
-// names by Server or else by Zone. A node without a zone may be in any, so a volume server without one fails the check of a zone.
+// names by Server or else by Zone, and each volume server and gateway that reaches one of those also reaches one of these.
+// A node without a zone may be in any, so a volume server without one fails the check of a zone.
 func (o *Overview) CheckQuorumsWithout(selector *protocol.ServerSelector) (selectedAddresses []string, err error) {
 	if !o.IsCurrent {
 		return nil, errors.New("no metadata node has a current status")
 	}
-	isZone := selector.Server == ""
+	isZone, stoppedZone := selector.Server == "", ""
+	if isZone {
+		stoppedZone = selector.Zone
+	}
 	var problems problemList
 	if o.addServersWithoutZone(&problems); isZone && len(problems) > 0 {
 		return nil, errors.New(problems[0])
 	}
 	for _, group := range o.listQuorumGroups() {
-		var remaining []quorumMember
+		var selected, remaining []quorumMember
 		isAffected := isZone && len(group.members) > 0
 		for _, member := range group.members {
 			switch {
 			case member.address == selector.Server || isZone && member.zone == selector.Zone:
 				selectedAddresses, isAffected = append(selectedAddresses, member.address), true
+				selected = append(selected, member)
 			case member.isReady && (!isZone || member.zone != ""):
 				remaining = append(remaining, member)
 			}
@@ -136,9 +141,13 @@ func (o *Overview) CheckQuorumsWithout(selector *protocol.ServerSelector) (selec
 			}
 			return nil, fmt.Errorf("only %d of the %d %s nodes %s", len(remaining), len(group.members), group.role, condition)
 		}
-		if connectedCount := countConnectedMembers(remaining, len(group.members)); isAffected && 2*connectedCount <= len(group.members) {
+		connected := listConnectedMembers(remaining, len(group.members))
+		if isAffected && 2*len(connected) <= len(group.members) {
 			return nil, fmt.Errorf("only %d of the %d %s nodes would reach a majority, since the remaining ones do not all answer each other",
-				connectedCount, len(group.members), group.role)
+				len(connected), len(group.members), group.role)
+		}
+		if err := o.checkClientLinks(group.role, selected, connected, stoppedZone); err != nil {
+			return nil, err
 		}
 	}
 	return selectedAddresses, nil

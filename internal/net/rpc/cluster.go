@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,16 +13,14 @@ const seedTimeout = 500 * time.Millisecond
 type learnedCluster struct {
 	id atomic.Pointer[string]
 
-	selection    sync.Once
-	selectionErr error
+	// selectionDone is closed once selectionErr is set. Unlike sync.Once, a channel lets simulated time pass during the wait.
+	selectionDone atomic.Pointer[chan struct{}]
+	selectionErr  error
 }
 
 // selectCluster learns the cluster to which most of the seeds belong. It fails if two have equally many.
 func (d *Dialer) selectCluster(ctx context.Context) error {
-	d.learned.selection.Do(func() {
-		if len(d.Seeds) < 2 {
-			return
-		}
+	if done := make(chan struct{}); len(d.Seeds) >= 2 && d.learned.selectionDone.CompareAndSwap(nil, &done) {
 		var selectedID string
 		var maxCount int
 		seedsByCluster := d.groupSeedsByCluster(ctx)
@@ -37,7 +34,11 @@ func (d *Dialer) selectCluster(ctx context.Context) error {
 		if selectedID != "" {
 			d.learned.id.Store(&selectedID)
 		}
-	})
+		close(done)
+	}
+	if done := d.learned.selectionDone.Load(); done != nil {
+		<-*done
+	}
 	return d.learned.selectionErr
 }
 

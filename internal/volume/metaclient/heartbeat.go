@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/clientlinks"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -92,6 +93,9 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	checks.Go(func() { s.runInboundChecks(ctx) })
 	checks.Go(func() { s.runPeerChecks(ctx) })
 	checks.Go(func() { s.runShardListings(ctx) })
+	checks.Go(func() {
+		clientlinks.Reporter{Metadata: s.metadata.group, Address: s.Address(), Zone: s.config.Location.Zone}.Run(ctx)
+	})
 	var lastErr error
 	for {
 		startTime := time.Now()
