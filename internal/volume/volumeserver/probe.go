@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -30,20 +32,25 @@ func (s *Server) registerProbe(server *rpc.Server, peers *rpc.Pool) {
 	})
 }
 
+// maxConcurrentPings keeps the handshakes with hundreds of peers from delaying each other past their timeouts.
+const maxConcurrentPings = 64
+
 // listSilentPeers returns the addresses that do not answer a ping.
 func listSilentPeers(ctx context.Context, peers *rpc.Pool, addresses []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PingPeersTimeout)
 	defer cancel()
 	silent := make([]string, len(addresses))
-	var pings sync.WaitGroup
+	var pings errgroup.Group
+	pings.SetLimit(maxConcurrentPings)
 	for index, address := range addresses {
-		pings.Go(func() {
+		pings.Go(func() error {
 			if _, err := rpc.Ping.Call(ctx, peers.ProbeClient(address), new(rpc.Bytes)); err != nil {
 				silent[index] = address
 			}
+			return nil
 		})
 	}
-	pings.Wait()
+	_ = pings.Wait()
 	return slices.DeleteFunc(silent, func(address string) bool { return address == "" })
 }
 
