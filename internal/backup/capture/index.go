@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 )
@@ -77,11 +75,16 @@ func (c *indexCopy) save(ctx context.Context, progress *progressLog) (err error)
 // addToManifest sets manifest.Index, with every earlier point that is intact. It adds to causes if the index has diverged.
 func (c *indexCopy) addToManifest(ctx context.Context, manifest *repository.Manifest, causes *refusal) error {
 	previous := indexcopy.LimitTimes(c.previous.GetIndex(), c.getTimeLimitMs())
-	isEmptied := indexcopy.GetCurrentPoint(previous) != nil && indexcopy.GetCurrentPoint(c.saved) == nil
-	if isEmptied && !c.confirmed.hasCause(repository.RefusalCause_EMPTY_INDEX, "") {
-		// Nobody has deleted the objects, so they stay live, like missing files.
+	// Nobody has deleted the objects of a replaced index, so they stay live, like missing files.
+	if indexcopy.MarkReplacedPoints(previous, c.saved, c.confirmed.hasCause(repository.RefusalCause_EMPTY_INDEX, "")) {
 		causes.addDivergence(manifest, repository.RefusalCause_EMPTY_INDEX, "the name index was replaced by an empty one")
-		manifest.Index = proto.CloneOf(previous)
+	}
+	if indexcopy.HasReplacedPoint(previous) {
+		// The index has lost its later deletes too.
+		manifest.OutdatedSinceMs = max(1, c.previous.GetDeletesTime().UnixMilli())
+	}
+	if indexcopy.GetCurrentPoint(previous).GetIsReplaced() && indexcopy.GetCurrentPoint(c.saved) == nil {
+		manifest.Index = previous
 		return nil
 	}
 	if description := indexcopy.DescribeDivergence(previous, c.saved); description != "" {

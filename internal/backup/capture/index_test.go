@@ -15,7 +15,11 @@ func newIndexBackup(historyID int64, sequence uint64) *repository.IndexBackup {
 
 // addIndex follows a backup that has command 10 of history 1.
 func addIndex(t *testing.T, saved *repository.IndexBackup, confirmed refusal) (*repository.IndexBackup, refusal) {
-	b := &backup{previous: &repository.Manifest{Index: newIndexBackup(1, 10)}, confirmed: confirmed}
+	return addIndexAfter(t, newIndexBackup(1, 10), saved, confirmed)
+}
+
+func addIndexAfter(t *testing.T, previous, saved *repository.IndexBackup, confirmed refusal) (*repository.IndexBackup, refusal) {
+	b := &backup{previous: &repository.Manifest{Index: previous}, confirmed: confirmed}
 	manifest, causes := new(repository.Manifest), refusal(nil)
 	require.NoError(t, (&indexCopy{backup: b, saved: saved, savedTimeMs: 1}).addToManifest(t.Context(), manifest, &causes))
 	return manifest.Index, causes
@@ -35,7 +39,22 @@ func TestObjectsOfAnEmptiedIndexStayLiveUntilThatIsConfirmed(t *testing.T) {
 	merged, causes := addIndex(t, new(repository.IndexBackup), refusal{{Kind: repository.RefusalCause_MASS_DELETE}})
 	require.Contains(t, causes.joinTexts(), "an empty one")
 	require.NotNil(t, indexcopy.GetCurrentPoint(merged))
-	merged, causes = addIndex(t, new(repository.IndexBackup), causes)
+	merged, causes = addIndexAfter(t, merged, new(repository.IndexBackup), causes)
 	require.Empty(t, causes)
 	require.Nil(t, indexcopy.GetCurrentPoint(merged))
+}
+
+func TestReplacedPointStaysLiveUntilAConfirmationOrItsRestore(t *testing.T) {
+	replaced, causes := addIndex(t, newIndexBackup(2, 1), nil)
+	merged, _ := addIndexAfter(t, replaced, newIndexBackup(2, 2), nil)
+	require.True(t, merged.Points[0].IsReplaced)
+	merged, _ = addIndexAfter(t, replaced, newIndexBackup(2, 2), causes)
+	require.False(t, indexcopy.HasReplacedPoint(merged))
+
+	restored := newIndexBackup(3, 12)
+	restored.Points[0].ParentHistoryId = 1
+	for _, previous := range []*repository.IndexBackup{replaced, newIndexBackup(1, 10)} {
+		merged, _ = addIndexAfter(t, previous, restored, nil)
+		require.False(t, indexcopy.HasReplacedPoint(merged))
+	}
 }

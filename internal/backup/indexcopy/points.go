@@ -48,6 +48,28 @@ func DescribeDivergence(previous, saved *repository.IndexBackup) string {
 	return ""
 }
 
+// MarkReplacedPoints updates IsReplaced in previous, which may be nil, given the next state of the index. isConfirmed clears the earlier marks.
+// It reports whether it has added one.
+func MarkReplacedPoints(previous, saved *repository.IndexBackup, isConfirmed bool) (isMarked bool) {
+	earlier, later := GetCurrentPoint(previous), GetCurrentPoint(saved)
+	continuesPoint := func(point *repository.IndexPoint) bool {
+		return later != nil && (later.HistoryId == point.HistoryId || later.ParentHistoryId == point.HistoryId)
+	}
+	isMarked = earlier != nil && !earlier.IsReplaced && later.GetParentHistoryId() == 0 && !continuesPoint(earlier)
+	for _, point := range previous.GetPoints() {
+		point.IsReplaced = point.IsReplaced && !isConfirmed && !continuesPoint(point)
+	}
+	if isMarked {
+		earlier.IsReplaced = true
+	}
+	return isMarked
+}
+
+// HasReplacedPoint reports whether saved, which may be nil, has the live objects of an index that was replaced by an empty one.
+func HasReplacedPoint(saved *repository.IndexBackup) bool {
+	return slices.ContainsFunc(saved.GetPoints(), (*repository.IndexPoint).GetIsReplaced)
+}
+
 // Merge returns saved, with the points of previous. Either may be nil. savedTimeMs follows the point of saved.
 // garbageWatermarkMs is schema.QueryResult.GarbageWatermarkMs from before the volumes were listed.
 func Merge(previous, saved *repository.IndexBackup, savedTimeMs, garbageWatermarkMs int64) *repository.IndexBackup {
@@ -74,7 +96,7 @@ func Merge(previous, saved *repository.IndexBackup, savedTimeMs, garbageWatermar
 	for _, point := range previous.GetPoints() {
 		point = proto.CloneOf(point)
 		point.SupersededTimeMs = cmp.Or(point.SupersededTimeMs, savedTimeMs)
-		if point.CollectedTimeMs == 0 && point.SupersededTimeMs < garbageWatermarkMs {
+		if point.CollectedTimeMs == 0 && !point.IsReplaced && point.SupersededTimeMs < garbageWatermarkMs {
 			point.CollectedTimeMs = savedTimeMs
 		}
 		merged.Points = append(merged.Points, point)

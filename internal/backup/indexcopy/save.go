@@ -55,7 +55,7 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 			err = errors.Join(archiveErr, err)
 		}
 	}
-	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, Sequence: point.Sequence}}, files
+	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, ParentHistoryId: state.ParentHistoryId, Sequence: point.Sequence}}, files
 	if err != nil {
 		return saved, err
 	}

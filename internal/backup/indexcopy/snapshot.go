@@ -17,6 +17,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
+// addedObjectsPerTransaction bounds the memory of AddAbsentObjects.
+const addedObjectsPerTransaction = 256
+
 // savedArchive is the archive.Storage of a backup. The MAC of a file's id is its index in files.
 type savedArchive struct {
 	archive.Storage // nil: a reader only lists and reads.
@@ -100,5 +103,33 @@ func (s *Snapshot) VisitFiles(ctx context.Context, visit func(*names.StoredObjec
 			visit(object, id)
 		}
 		return ctx.Err()
+	})
+}
+
+// AddAbsentObjects is names.AddAbsentObjects for the objects of other for which isSelected holds.
+func (s *Snapshot) AddAbsentObjects(ctx context.Context, other *Snapshot, isSelected func(*names.StoredObject) bool) error {
+	return other.read(func(reader names.Reader) error {
+		state, err := names.ReadState(reader)
+		if err != nil {
+			return err
+		}
+		var pending []*names.StoredObject
+		writePending := func() error {
+			defer func() { pending = nil }()
+			return s.store.Update(ctx, nil, func(store names.Store) error { return names.AddAbsentObjects(store, pending, state.LastId) })
+		}
+		err = names.VisitObjects(reader, func(string) bool { return true }, "", func(object *names.StoredObject) error {
+			if isSelected(object) {
+				pending = append(pending, object)
+			}
+			if len(pending) < addedObjectsPerTransaction {
+				return ctx.Err()
+			}
+			return writePending()
+		})
+		if err != nil {
+			return err
+		}
+		return writePending()
 	})
 }

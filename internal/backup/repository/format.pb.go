@@ -159,7 +159,7 @@ type Manifest struct {
 	Omission string `protobuf:"bytes,11,opt,name=omission,proto3" json:"omission,omitempty"`
 	// The start_time_ms of the last backup whose cleanup has examined the objects of all generations, or 0.
 	FullCleanupTimeMs int64 `protobuf:"varint,12,opt,name=full_cleanup_time_ms,json=fullCleanupTimeMs,proto3" json:"full_cleanup_time_ms,omitempty"`
-	// Unless 0, some volumes keep an earlier record or have missing files, and lack the deletes after this time, which precedes start_time_ms.
+	// Unless 0, some volumes keep an earlier record or have missing files, or a point is replaced. They lack the deletes after this time, which precedes start_time_ms.
 	OutdatedSinceMs int64 `protobuf:"varint,13,opt,name=outdated_since_ms,json=outdatedSinceMs,proto3" json:"outdated_since_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

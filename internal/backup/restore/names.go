@@ -43,6 +43,11 @@ func (r *restore) openNames(ctx context.Context) (restoredNames, error) {
 			return earlier, nil
 		}
 	}
+	if err == nil {
+		if err = r.addReplacedNames(ctx, snapshot); err != nil {
+			snapshot.Close()
+		}
+	}
 	if repository.IsObjectFailure(err) {
 		return restoredNames{damage: fmt.Errorf("the name index: %w", err)}, nil
 	} else if err != nil {
@@ -70,6 +75,10 @@ func (r *restore) openEarlierNames(ctx context.Context, damage error) (restoredN
 		} else if err != nil {
 			return restoredNames{}, err
 		}
+		if err := r.addReplacedNames(ctx, snapshot); err != nil {
+			snapshot.Close()
+			return restoredNames{}, err
+		}
 		// A bucket may have lost a lifecycle rule since.
 		snapshot.OmitsBucketConfigs = true
 		r.OnSkip(0, fmt.Errorf("the name index is that of the last backup before %s; repeat the S3 deletes since that backup; "+
@@ -79,6 +88,33 @@ func (r *restore) openEarlierNames(ctx context.Context, damage error) (restoredN
 	}
 	r.OnSkip(0, fmt.Errorf("no state of the name index is intact, so no bucket is restored: %w", damage))
 	return restoredNames{isLoadable: true}, nil
+}
+
+// addReplacedNames adds to snapshot the objects of the indexes that were replaced by empty ones, unless their files were deleted since.
+func (r *restore) addReplacedNames(ctx context.Context, snapshot *indexcopy.Snapshot) error {
+	if snapshot == nil || !indexcopy.HasReplacedPoint(r.Manifest.Index) {
+		return nil
+	}
+	liveFiles, err := r.listLiveObjectFiles(ctx)
+	if err != nil {
+		return err
+	}
+	for _, point := range slices.Backward(r.Manifest.Index.Points) {
+		if !point.IsReplaced || point.SupersededTimeMs == 0 {
+			continue
+		}
+		replaced, err := indexcopy.OpenSnapshot(ctx, r.Repository, r.Manifest.Index, point)
+		if err == nil {
+			err = snapshot.AddAbsentObjects(ctx, replaced, restoredNames{liveFiles: liveFiles}.isSelected)
+			replaced.Close()
+		}
+		if errors.Is(err, repository.ErrDamaged) && r.SkipsDamage {
+			r.OnSkip(0, fmt.Errorf("the objects of a replaced name index are not restored: %w", err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restore) listLiveObjectFiles(ctx context.Context) (names.FileSet, error) {

@@ -25,6 +25,8 @@ import (
 
 const maxConcurrentRecords = 32
 
+var errNoIndex = errors.New("the backup has S3 buckets, so the new cluster needs a name index")
+
 // Source is one generation of a backup.
 type Source struct {
 	Repository *repository.Repository
@@ -86,7 +88,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.grantBucketAccessAfterFinish(ctx))
+		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.restoreIndexAfterFinish(ctx))
 		return err == nil, err
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -126,8 +128,10 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	return r.finish(ctx, index)
 }
 
-func (r *restore) grantBucketAccessAfterFinish(ctx context.Context) error {
-	if len(r.AccessKeys)+len(r.PublicBuckets) == 0 {
+// restoreIndexAfterFinish grants the named access, and finishes a load whose end a restore of the index has undone.
+func (r *restore) restoreIndexAfterFinish(ctx context.Context) error {
+	hasNames := indexcopy.GetCurrentPoint(r.Manifest.Index) != nil
+	if !hasNames && len(r.AccessKeys)+len(r.PublicBuckets) == 0 {
 		return nil
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
@@ -135,7 +139,37 @@ func (r *restore) grantBucketAccessAfterFinish(ctx context.Context) error {
 		return err
 	}
 	defer index.Close()
+	if hasNames {
+		if err := r.resumeLoad(ctx, index); err != nil {
+			return err
+		}
+	}
 	return errors.Join(index.CreateAccessKeys(ctx, r.AccessKeys), index.MakeBucketsPublic(ctx, r.PublicBuckets))
+}
+
+// resumeLoad begins no new load: clients may have deleted any name since the first one. index may be nil.
+func (r *restore) resumeLoad(ctx context.Context, index *indexcopy.Index) error {
+	if index == nil {
+		return errNoIndex
+	}
+	switch state, err := index.ReadState(ctx); {
+	case err != nil:
+		return err
+	case state.LoadId != r.Manifest.RunId:
+		return errors.New(`the name index was replaced after the restore, and lacks the names of the backup; save them with "smalti restore --deleted-since"`)
+	case !state.IsLoading:
+		return nil
+	}
+	load, err := index.BeginLoad(ctx, r.Manifest.RunId)
+	if err != nil {
+		return err
+	}
+	backupNames, err := r.openNames(ctx)
+	if err != nil || !backupNames.isLoadable {
+		return cmp.Or(err, backupNames.damage)
+	}
+	defer backupNames.snapshot.Close()
+	return load.Finish(ctx, backupNames.snapshot, backupNames.isSelected, r.OnPublicBucket)
 }
 
 // restoreReadKeys applies ReadKeys to collections that exist.
@@ -199,7 +233,7 @@ func (r *restore) checkCluster(cluster *protocol.ClusterDescription) error {
 func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescription, index *indexcopy.Index) (load *indexcopy.Load, err error) {
 	hasNames := indexcopy.GetCurrentPoint(r.Manifest.Index) != nil
 	if hasNames && index == nil {
-		return nil, errors.New("the backup has S3 buckets, so the new cluster needs a name index")
+		return nil, errNoIndex
 	} else if hasNames {
 		if load, err = index.BeginLoad(ctx, r.Manifest.RunId); err != nil {
 			return nil, err

@@ -11,10 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
@@ -22,9 +24,12 @@ import (
 // maxCachedVolumeCount bounds the records that the files of objects keep in memory.
 const maxCachedVolumeCount = 1024
 
-var errFileErased = errors.New("the backup no longer has its content")
+var (
+	errFileErased       = errors.New("the backup no longer has its content")
+	errFileStateUnknown = errors.New("the cluster has not said which of its files are lost")
+)
 
-// objectUndelete saves the objects that a backup's index names, and the running one lacks.
+// objectUndelete saves the objects that a backup's index names, and the running one lacks or has without their files.
 type objectUndelete struct {
 	*undelete
 	writer *indexcopy.ObjectWriter
@@ -35,6 +40,8 @@ type objectUndelete struct {
 	rules map[string][]*schema.LifecycleRule
 	// unsavedNames has the objects whose newest version was not saved. An earlier version must not take such a name.
 	unsavedNames sync.Map
+	// exports has, by volume id, a function that returns the cached protocol.VolumeExport.
+	exports sync.Map
 
 	mutex   sync.Mutex
 	volumes map[uint32]*repository.Volume
@@ -51,7 +58,7 @@ func (u *undelete) undeleteObjects(ctx context.Context) error {
 	}
 	defer index.Close()
 	o := &objectUndelete{undelete: u, bucketIDs: map[string]uint64{}, rules: map[string][]*schema.LifecycleRule{}, volumes: map[uint32]*repository.Volume{}}
-	o.writer = index.NewObjectWriter(o.openFile)
+	o.writer = index.NewObjectWriter(o.openFile, o.isFileLive)
 	if o.state, err = index.ReadState(ctx); err != nil {
 		return err
 	}
@@ -64,7 +71,7 @@ func (u *undelete) undeleteObjects(ctx context.Context) error {
 		}
 	}
 	for _, point := range slices.Backward(u.Manifest.Index.GetPoints()) {
-		if point.SupersededTimeMs == 0 || point.SupersededTimeMs >= u.Since.UnixMilli() {
+		if point.SupersededTimeMs == 0 || point.IsReplaced || point.SupersededTimeMs >= u.Since.UnixMilli() {
 			if err := o.undeletePoint(ctx, point); err != nil {
 				return recordDamage(&o.failures, 0, err) // An earlier point may have overwritten versions.
 			}
@@ -123,6 +130,8 @@ func (o *objectUndelete) saveObject(ctx context.Context, bucketID uint64, object
 	switch {
 	case errors.Is(err, errFileErased):
 		return nil // Its retention has ended.
+	case errors.Is(err, errFileStateUnknown):
+		return nil // isFileLive has recorded the failure.
 	case err != nil:
 		return recordDamage(&o.failures, 0, fmt.Errorf("save %q again: %w", formatObjectPath(object), err))
 	case !isWritten:
@@ -130,6 +139,23 @@ func (o *objectUndelete) saveObject(ctx context.Context, bucketID uint64, object
 	}
 	o.Counters.AddFile(int64(object.Size))
 	return o.OnObject(object.Bucket.Name, object.Name)
+}
+
+// isFileLive implements indexcopy.FileChecker. An unavailable volume costs only its own objects.
+func (o *objectUndelete) isFileLive(ctx context.Context, id fileid.ID) (bool, error) {
+	readExport, _ := o.exports.LoadOrStore(id.Volume, sync.OnceValues(func() (*protocol.VolumeExport, error) {
+		export, err := clusterclient.Call(ctx, o.Cluster, protocol.ExportVolume, &protocol.ExportVolumeRequest{Volume: id.Volume})
+		if clusterclient.IsUnavailable(err) {
+			err = fmt.Errorf("%w: %w", errFileStateUnknown, err)
+			o.failures.Add(id.Volume, err)
+		}
+		return export, err
+	}))
+	export, err := readExport.(func() (*protocol.VolumeExport, error))()
+	if err != nil || export.Description == nil || !fileid.NewSigner(id.Volume, export.Description.Secret).Verify(id) {
+		return false, err
+	}
+	return bitmap.Bitmap(export.Committed).Contains(id.Key()) && !bitmap.Bitmap(export.Deleted).Contains(id.Key()), nil
 }
 
 func (o *objectUndelete) loadVolume(ctx context.Context, summary *repository.VolumeSummary) (_ *repository.Volume, err error) {

@@ -99,14 +99,18 @@ func (c *listRestorePointsCommand) Run(ctx context.Context, admin *AdminCommand)
 	} else if !isComplete {
 		fmt.Fprintln(os.Stderr, `Absent volume disks may have later restore points; see "smalti status".`)
 	}
-	records := []restorePointRecord{}
-	for _, history := range slices.Backward(archive.NewCatalog(files)) {
+	records, catalog := []restorePointRecord{}, archive.NewCatalog(files)
+	for _, history := range slices.Backward(catalog) {
 		if last := history.Summarize(); last.Sequence > 0 {
 			records = append(records, restorePointRecord{last.String(), last.SaveTime.UTC(), last.CheckpointBytes + last.JournalBytes})
 		}
 	}
 	if err = archive.CheckAvailable(files); err != nil {
 		err = rpc.Errorf(rpc.Unavailable, "there may be a later restore point: %v", err)
+	} else if gap := catalog.CheckNewestPoint(); gap != nil && c.Newest {
+		err = fmt.Errorf("%w; a restore would undo later changes, also revocations; to accept that, choose a point from the list without --newest", gap)
+	} else if gap != nil {
+		fmt.Fprintf(os.Stderr, "Every listed point lacks later changes: %v.\n", gap)
 	}
 	switch {
 	case !c.Newest:

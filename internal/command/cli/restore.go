@@ -109,7 +109,7 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 	loss := fmt.Sprintf("backup %d began at %s: later uploads may be lost, and files that were deleted later return unless --exclude lists them",
 		source.Manifest.Generation, source.Manifest.GetStartTime().Format(time.RFC3339))
 	if source.Manifest.OutdatedSinceMs != 0 {
-		loss += fmt.Sprintf("; some volumes were unavailable or lost, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
+		loss += fmt.Sprintf("; some volumes or S3 names were unavailable or lost, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
 	}
 	accessKeys, err := c.selectAccessKeys(source)
 	if err != nil {

@@ -147,3 +147,17 @@ func TestBranchExcludesTheLaterCommandsOfItsParent(t *testing.T) {
 	s.files[2].Err = context.DeadlineExceeded
 	require.Zero(t, s.loadCatalog(t).GetHistory(2).Summarize().Sequence, "the segment of the parent is unavailable")
 }
+
+func TestFileAfterAGapDisprovesTheNewestPoint(t *testing.T) {
+	s := new(memoryStorage)
+	s.addCheckpoint(t, Point{1, 5}, true)
+	s.addCheckpoint(t, Point{1, 8}, false)
+	require.NoError(t, s.loadCatalog(t).CheckNewestPoint(), "an interrupted checkpoint")
+	s.addSegment(t, 1, 7, 9)
+	require.ErrorContains(t, s.loadCatalog(t).CheckNewestPoint(), Point{1, 9}.String())
+	s.addCheckpoint(t, Point{2, 6}, true)
+	require.NoError(t, s.loadCatalog(t).CheckNewestPoint(), "the gap is in an earlier history")
+	s.addCheckpoint(t, Point{3, 7}, true)
+	require.NoError(t, s.DeleteFile(t.Context(), s.files[len(s.files)-2].ID))
+	require.ErrorContains(t, s.loadCatalog(t).CheckNewestPoint(), Point{3, 7}.String())
+}

@@ -34,6 +34,32 @@ func CheckAvailable(files []File) error {
 	return nil
 }
 
+// CheckNewestPoint fails if a file proves a command after the newest restore point, in its history or in a later one.
+func (c Catalog) CheckNewestPoint() error {
+	for _, history := range slices.Backward(c) {
+		restorable := history.Summarize().Sequence
+		if saved := history.getLastSavedSequence(); saved > restorable {
+			return fmt.Errorf("the archive has files up to %s, but lacks an earlier file that this state needs", Point{history.id, saved})
+		} else if restorable > 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// getLastSavedSequence is GetLastSequence without the checkpoints that lack their last page, as after an interruption.
+func (h *History) getLastSavedSequence() (sequence uint64) {
+	for _, c := range h.checkpoints {
+		if c.pageCount > 0 {
+			sequence = max(sequence, c.sequence)
+		}
+	}
+	for _, s := range h.segments {
+		sequence = max(sequence, s.lastSequence)
+	}
+	return sequence
+}
+
 // ID returns the history id.
 func (h *History) ID() int64 { return h.id }
 

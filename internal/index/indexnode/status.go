@@ -67,13 +67,24 @@ func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest)
 		defer cancel()
 		err := n.CheckReady(ctx)
 		if r := n.replica.Load(); err == nil && r != nil {
-			status.UndecryptableAccessKeys, err = pebblestore.Read(r.store, n.config.SecretKey.listUndecryptableKeys)
+			err = r.fillStoredStatus(status)
 		}
 		if err != nil {
 			status.NotReady = err.Error()
 		}
 	}
 	return status, nil
+}
+
+// fillStoredStatus sets the fields that need a read of the store.
+func (r *replica) fillStoredStatus(status *indexrpc.NodeStatus) error {
+	state, err := r.readState()
+	if err != nil {
+		return err
+	}
+	status.IsLoading = state.IsLoading
+	status.UndecryptableAccessKeys, err = pebblestore.Read(r.store, r.node.config.SecretKey.listUndecryptableKeys)
+	return err
 }
 
 // CheckReady returns nil if the node votes, reaches a majority, has caught up with it, and its log is confirmed.

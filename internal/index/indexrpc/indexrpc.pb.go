@@ -168,8 +168,12 @@ type NodeStatus struct {
 	SilentPeers []uint32 `protobuf:"varint,90,rep,packed,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
 	// The ids of some access keys that the node's secret key does not decrypt. Only a readiness check sets it.
 	UndecryptableAccessKeys []string `protobuf:"bytes,91,rep,name=undecryptable_access_keys,json=undecryptableAccessKeys,proto3" json:"undecryptable_access_keys,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// As in smalti.index.State. Only a readiness check sets it.
+	IsLoading bool `protobuf:"varint,100,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// Oldest first. Only a readiness check sets them.
+	GarbageWatermarks []*GarbageWatermark `protobuf:"bytes,101,rep,name=garbage_watermarks,json=garbageWatermarks,proto3" json:"garbage_watermarks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -349,6 +353,74 @@ func (x *NodeStatus) GetUndecryptableAccessKeys() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
+}
+
+func (x *NodeStatus) GetGarbageWatermarks() []*GarbageWatermark {
+	if x != nil {
+		return x.GarbageWatermarks
+	}
+	return nil
+}
+
+// GarbageWatermark says that the files of every object or upload that was deleted, replaced or ended before ended_before_ms
+// were deleted before collected_before_ms. Both are Unix times.
+type GarbageWatermark struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	EndedBeforeMs     int64                  `protobuf:"varint,1,opt,name=ended_before_ms,json=endedBeforeMs,proto3" json:"ended_before_ms,omitempty"`
+	CollectedBeforeMs int64                  `protobuf:"varint,2,opt,name=collected_before_ms,json=collectedBeforeMs,proto3" json:"collected_before_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GarbageWatermark) Reset() {
+	*x = GarbageWatermark{}
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageWatermark) ProtoMessage() {}
+
+func (x *GarbageWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageWatermark.ProtoReflect.Descriptor instead.
+func (*GarbageWatermark) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GarbageWatermark) GetEndedBeforeMs() int64 {
+	if x != nil {
+		return x.EndedBeforeMs
+	}
+	return 0
+}
+
+func (x *GarbageWatermark) GetCollectedBeforeMs() int64 {
+	if x != nil {
+		return x.CollectedBeforeMs
+	}
+	return 0
+}
+
 type ArchiverStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest restore point has every change up to this command. It is 0 until there is a complete checkpoint.
@@ -361,7 +433,7 @@ type ArchiverStatus struct {
 
 func (x *ArchiverStatus) Reset() {
 	*x = ArchiverStatus{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +445,7 @@ func (x *ArchiverStatus) String() string {
 func (*ArchiverStatus) ProtoMessage() {}
 
 func (x *ArchiverStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[2]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +458,7 @@ func (x *ArchiverStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiverStatus.ProtoReflect.Descriptor instead.
 func (*ArchiverStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiverStatus) GetArchivedSequence() uint64 {
@@ -413,7 +485,7 @@ type DigestSample struct {
 
 func (x *DigestSample) Reset() {
 	*x = DigestSample{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +497,7 @@ func (x *DigestSample) String() string {
 func (*DigestSample) ProtoMessage() {}
 
 func (x *DigestSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[3]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +510,7 @@ func (x *DigestSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestSample.ProtoReflect.Descriptor instead.
 func (*DigestSample) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DigestSample) GetSequence() uint64 {
@@ -466,7 +538,7 @@ type Requester struct {
 
 func (x *Requester) Reset() {
 	*x = Requester{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +550,7 @@ func (x *Requester) String() string {
 func (*Requester) ProtoMessage() {}
 
 func (x *Requester) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[4]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +563,7 @@ func (x *Requester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requester.ProtoReflect.Descriptor instead.
 func (*Requester) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Requester) GetClusterId() string {
@@ -518,7 +590,7 @@ type ReadJournalRequest struct {
 
 func (x *ReadJournalRequest) Reset() {
 	*x = ReadJournalRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +602,7 @@ func (x *ReadJournalRequest) String() string {
 func (*ReadJournalRequest) ProtoMessage() {}
 
 func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[5]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +615,7 @@ func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadJournalRequest.ProtoReflect.Descriptor instead.
 func (*ReadJournalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadJournalRequest) GetRequester() *Requester {
@@ -570,7 +642,7 @@ type ReadJournalResponse struct {
 
 func (x *ReadJournalResponse) Reset() {
 	*x = ReadJournalResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +654,7 @@ func (x *ReadJournalResponse) String() string {
 func (*ReadJournalResponse) ProtoMessage() {}
 
 func (x *ReadJournalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[6]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +667,7 @@ func (x *ReadJournalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadJournalResponse.ProtoReflect.Descriptor instead.
 func (*ReadJournalResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadJournalResponse) GetRecords() []byte {
@@ -617,7 +689,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +701,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[7]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +714,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadCheckpointRequest) GetRequester() *Requester {
@@ -680,7 +752,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +764,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[8]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +777,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadCheckpointResponse) GetPage() []byte {
@@ -739,7 +811,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +823,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[9]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +836,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -784,7 +856,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +868,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[10]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +881,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditRequest) GetOrphanConfirmation() string {
@@ -841,7 +913,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +925,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[11]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +938,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditResponse) GetRowCount() uint64 {
@@ -936,7 +1008,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1020,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[12]
+	mi := &file_internal_index_indexrpc_indexrpc_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1033,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockReading) GetWallUnixNanoseconds() int64 {
@@ -984,7 +1056,7 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xe6\a\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xd7\b\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1010,14 +1082,20 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\barchiver\x18( \x01(\v2\x1f.smalti.indexrpc.ArchiverStatusR\barchiver\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12!\n" +
 	"\fsilent_peers\x18Z \x03(\rR\vsilentPeers\x12:\n" +
-	"\x19undecryptable_access_keys\x18[ \x03(\tR\x17undecryptableAccessKeys\"W\n" +
+	"\x19undecryptable_access_keys\x18[ \x03(\tR\x17undecryptableAccessKeys\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18d \x01(\bR\tisLoading\x12P\n" +
+	"\x12garbage_watermarks\x18e \x03(\v2!.smalti.indexrpc.GarbageWatermarkR\x11garbageWatermarks\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aJOINING\x10\x02\x12\v\n" +
 	"\aLAGGING\x10\x03\x12\v\n" +
 	"\aSERVING\x10\x04\x12\f\n" +
-	"\bISOLATED\x10\x05\"c\n" +
+	"\bISOLATED\x10\x05\"j\n" +
+	"\x10GarbageWatermark\x12&\n" +
+	"\x0fended_before_ms\x18\x01 \x01(\x03R\rendedBeforeMs\x12.\n" +
+	"\x13collected_before_ms\x18\x02 \x01(\x03R\x11collectedBeforeMs\"c\n" +
 	"\x0eArchiverStatus\x12+\n" +
 	"\x11archived_sequence\x18\x01 \x01(\x04R\x10archivedSequence\x12$\n" +
 	"\x0esuccess_age_ms\x18\x02 \x01(\x03R\fsuccessAgeMs\"B\n" +
@@ -1072,34 +1150,36 @@ func file_internal_index_indexrpc_indexrpc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexrpc_indexrpc_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_index_indexrpc_indexrpc_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_index_indexrpc_indexrpc_proto_goTypes = []any{
 	(NodeStatus_Phase)(0),          // 0: smalti.indexrpc.NodeStatus.Phase
 	(*StatusRequest)(nil),          // 1: smalti.indexrpc.StatusRequest
 	(*NodeStatus)(nil),             // 2: smalti.indexrpc.NodeStatus
-	(*ArchiverStatus)(nil),         // 3: smalti.indexrpc.ArchiverStatus
-	(*DigestSample)(nil),           // 4: smalti.indexrpc.DigestSample
-	(*Requester)(nil),              // 5: smalti.indexrpc.Requester
-	(*ReadJournalRequest)(nil),     // 6: smalti.indexrpc.ReadJournalRequest
-	(*ReadJournalResponse)(nil),    // 7: smalti.indexrpc.ReadJournalResponse
-	(*ReadCheckpointRequest)(nil),  // 8: smalti.indexrpc.ReadCheckpointRequest
-	(*ReadCheckpointResponse)(nil), // 9: smalti.indexrpc.ReadCheckpointResponse
-	(*NodeList)(nil),               // 10: smalti.indexrpc.NodeList
-	(*AuditRequest)(nil),           // 11: smalti.indexrpc.AuditRequest
-	(*AuditResponse)(nil),          // 12: smalti.indexrpc.AuditResponse
-	(*ClockReading)(nil),           // 13: smalti.indexrpc.ClockReading
+	(*GarbageWatermark)(nil),       // 3: smalti.indexrpc.GarbageWatermark
+	(*ArchiverStatus)(nil),         // 4: smalti.indexrpc.ArchiverStatus
+	(*DigestSample)(nil),           // 5: smalti.indexrpc.DigestSample
+	(*Requester)(nil),              // 6: smalti.indexrpc.Requester
+	(*ReadJournalRequest)(nil),     // 7: smalti.indexrpc.ReadJournalRequest
+	(*ReadJournalResponse)(nil),    // 8: smalti.indexrpc.ReadJournalResponse
+	(*ReadCheckpointRequest)(nil),  // 9: smalti.indexrpc.ReadCheckpointRequest
+	(*ReadCheckpointResponse)(nil), // 10: smalti.indexrpc.ReadCheckpointResponse
+	(*NodeList)(nil),               // 11: smalti.indexrpc.NodeList
+	(*AuditRequest)(nil),           // 12: smalti.indexrpc.AuditRequest
+	(*AuditResponse)(nil),          // 13: smalti.indexrpc.AuditResponse
+	(*ClockReading)(nil),           // 14: smalti.indexrpc.ClockReading
 }
 var file_internal_index_indexrpc_indexrpc_proto_depIdxs = []int32{
 	0, // 0: smalti.indexrpc.NodeStatus.phase:type_name -> smalti.indexrpc.NodeStatus.Phase
-	4, // 1: smalti.indexrpc.NodeStatus.digest_samples:type_name -> smalti.indexrpc.DigestSample
-	3, // 2: smalti.indexrpc.NodeStatus.archiver:type_name -> smalti.indexrpc.ArchiverStatus
-	5, // 3: smalti.indexrpc.ReadJournalRequest.requester:type_name -> smalti.indexrpc.Requester
-	5, // 4: smalti.indexrpc.ReadCheckpointRequest.requester:type_name -> smalti.indexrpc.Requester
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: smalti.indexrpc.NodeStatus.digest_samples:type_name -> smalti.indexrpc.DigestSample
+	4, // 2: smalti.indexrpc.NodeStatus.archiver:type_name -> smalti.indexrpc.ArchiverStatus
+	3, // 3: smalti.indexrpc.NodeStatus.garbage_watermarks:type_name -> smalti.indexrpc.GarbageWatermark
+	6, // 4: smalti.indexrpc.ReadJournalRequest.requester:type_name -> smalti.indexrpc.Requester
+	6, // 5: smalti.indexrpc.ReadCheckpointRequest.requester:type_name -> smalti.indexrpc.Requester
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexrpc_indexrpc_proto_init() }
@@ -1113,7 +1193,7 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexrpc_indexrpc_proto_rawDesc), len(file_internal_index_indexrpc_indexrpc_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,6 +108,35 @@ func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*
 	return s.err
 }
 
+// AddAbsentObjects writes those objects of another index whose names are unused, and creates their absent buckets, private and
+// without a configuration. lastID is that index's State.LastId. It is no command, so store is only good for reads and ExportRows.
+func AddAbsentObjects(store Store, objects []*StoredObject, lastID uint64) error {
+	t := &transaction{view: newView(store), store: store}
+	t.state.LastId = max(t.state.LastId, lastID)
+	for _, object := range objects {
+		created := new(schema.OperationResult)
+		t.createBucket(&schema.CreateBucket{Name: object.Bucket.Name, Region: object.Bucket.Region}, created)
+		row, status := t.findObject(created.Id, object.Name, nil)
+		if status != schema.Status_OK || row.object != nil {
+			continue
+		}
+		for _, part := range object.Parts {
+			t.writeRow(makePartKey(object.UploadId, part.Number), part)
+		}
+		if object.Upload != nil {
+			object.Upload.Multipart.BucketId = created.Id
+			t.writeRow(makeUploadKey(object.UploadId), object.Upload)
+		}
+		t.writeRow(row.key, object.Object)
+		row.bucket.isChanged = true
+		row.bucket.ObjectCount++
+		row.bucket.ByteCount += object.Size
+	}
+	t.flushBuckets()
+	store.Set(makeStateKey(), t.encodeRow(t.state))
+	return t.err
+}
+
 // IsBucketConfig reports whether a row of ExportRows has the configuration of a bucket.
 func IsBucketConfig(row *schema.Row) bool { return row.Key[0] == bucketConfigTable }
 

@@ -93,6 +93,8 @@ func (p *problemList) addIndexProblems(nodes []IndexNode) {
 			ids := node.status.GetUndecryptableAccessKeys()
 			return node.Address + " (" + strings.Join(ids, " ") + ")", len(ids) > 0
 		})
+	p.add(slices.ContainsFunc(nodes, func(node IndexNode) bool { return node.status.GetIsLoading() }),
+		`Buckets get 503, since the restore of a backup has not loaded all names (repeat "smalti restore" unless it runs)`)
 	p.add(len(fingerprints) > 1, "The index nodes have different secret key files, so access keys fail at some of them")
 	p.add(garbageLag > maxGarbageLag, fmt.Sprintf("The files of deleted objects have waited %s for their deletion; the logs of the index nodes say why", garbageLag.Round(time.Minute)))
 }
