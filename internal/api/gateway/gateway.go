@@ -169,8 +169,19 @@ func (s *Server) Run(ctx context.Context) error {
 	return s.client.Close()
 }
 
-// CheckReady returns nil if the gateway reaches a majority of the metadata nodes.
-func (s *Server) CheckReady(ctx context.Context) error { return checkMajority(ctx, s.client) }
+// CheckReady returns nil if the gateway reaches a majority of the metadata nodes, and they accept its token, if it has one.
+func (s *Server) CheckReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	token := *s.ownToken.Load()
+	if err := checkMajority(ctx, s.client); err != nil || !s.isSecured || token == "" {
+		return err
+	}
+	if err := checkAuthentic(ctx, s.metadata, token); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "the gateway's own token (--token-file): %s", err.Error())
+	}
+	return nil
+}
 
 // checkMajority looks up volume 0, whose absence only a majority can confirm.
 func checkMajority(ctx context.Context, store *client.Client) error {
@@ -216,8 +227,12 @@ func (s *Server) checkNewToken(token string, newTLS *tls.Config) error {
 	// The client's connections present the previous token, which may be retired.
 	pool := rpc.NewPool(rpc.Dialer{TLS: newTLS, LocalAddress: s.config.Client.LocalAddress})
 	defer pool.Close()
-	request := &protocol.VerifyTokenRequest{Token: token, Scope: uint32(auth.ScopeAssign)}
-	_, err := protocol.VerifyToken.CallAny(ctx, rpc.NewGroup(pool, s.metadata.ListAddresses()), request)
+	return checkAuthentic(ctx, rpc.NewGroup(pool, s.metadata.ListAddresses()), token)
+}
+
+// checkAuthentic returns nil if a metadata node finds token valid for any scope.
+func checkAuthentic(ctx context.Context, metadata *rpc.Group, token string) error {
+	_, err := protocol.VerifyToken.CallAny(ctx, metadata, &protocol.VerifyTokenRequest{Token: token, Scope: uint32(auth.ScopeAssign)})
 	if code := rpc.CodeOf(err); code == rpc.PermissionDenied {
 		return nil // The token is authentic, and has a lower scope.
 	} else if code.IsNodeSpecific() {

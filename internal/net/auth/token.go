@@ -90,7 +90,7 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 	keyID := binary.BigEndian.Uint32(raw[2:])
 	key := a.findKey(keyID)
 	if key == nil {
-		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token was signed by key %08x, which is retired or belongs to another cluster", keyID)
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token was signed by key %08x, %w", keyID, ErrUnknownKey)
 	}
 	mac := key.computeMAC([claimsSize]byte(raw[:]))
 	if isRestricted {
@@ -157,6 +157,9 @@ func CheckStatedScope(token string, required Scope) error {
 
 // ErrExpired is the cause of refusing a token that is valid except for its expiry.
 var ErrExpired = errors.New("token expired")
+
+// ErrUnknownKey is wrapped by the error for a token whose key this node does not have.
+var ErrUnknownKey = errors.New("which is retired or belongs to another cluster")
 
 func decodeToken(raw *[tokenSize]byte, token string) bool {
 	if len(token) != tokenLength {

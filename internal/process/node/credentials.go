@@ -24,7 +24,7 @@ type credentials struct {
 	serverTLS atomic.Pointer[tls.Config]
 	// publicTLS has only the public certificate, and is nil unless serverTLS has both.
 	publicTLS atomic.Pointer[tls.Config]
-	// tokenConnections maps each net.Conn that a token has authorized to that token.
+	// tokenConnections maps each net.Conn that has presented a token to its presentedToken.
 	tokenConnections sync.Map
 	// files are those in use. Only the goroutine that loads them may read this field, and others after Node.Run.
 	files *credentialFiles
@@ -106,7 +106,7 @@ func (s *credentials) applyFiles(files *credentialFiles) {
 		NextProtos: publicTLS.NextProtos, DynamicRecordSizingDisabled: true,
 	})
 	for conn, token := range s.tokenConnections.Range {
-		s.closeIfRevoked(conn.(net.Conn), token.(string))
+		s.closeIfGrantChanged(conn.(net.Conn), token.(presentedToken))
 	}
 }
 
@@ -130,8 +130,20 @@ func (s *credentials) selectServerTLS(hello *tls.ClientHelloInfo) (*tls.Config, 
 	return own, nil
 }
 
-func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
-	if _, err := s.authority.InspectToken(token); err != nil && !errors.Is(err, auth.ErrExpired) { // The grant ends at the expiry.
+// presentedToken is the token of a connection. isAuthentic is from before the authorization of that connection.
+type presentedToken struct {
+	text        string
+	isAuthentic bool
+}
+
+func (s *credentials) isTokenAuthentic(token string) bool {
+	_, err := s.authority.InspectToken(token)
+	return err == nil || errors.Is(err, auth.ErrExpired) // The grant ends at the expiry.
+}
+
+// closeIfGrantChanged closes conn if the key of its token was retired or loaded.
+func (s *credentials) closeIfGrantChanged(conn net.Conn, token presentedToken) {
+	if s.isTokenAuthentic(token.text) != token.isAuthentic {
 		go conn.Close() // Closing a TLS connection writes to it.
 	}
 }
@@ -140,7 +152,7 @@ func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
 func (s *credentials) trackConnections(upgrade http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if token := auth.GetToken(r); token != "" && s.authority.Enabled() && !auth.IsNamedToken(token) {
-			tracker := &hijackTracker{ResponseWriter: w, credentials: s, token: token}
+			tracker := &hijackTracker{ResponseWriter: w, credentials: s, token: presentedToken{token, s.isTokenAuthentic(token)}}
 			defer func() { s.tokenConnections.Delete(tracker.conn) }()
 			w = tracker
 		}
@@ -151,14 +163,14 @@ func (s *credentials) trackConnections(upgrade http.Handler) http.Handler {
 type hijackTracker struct {
 	http.ResponseWriter
 	credentials *credentials
-	token       string
+	token       presentedToken
 	conn        net.Conn
 }
 
 func (t *hijackTracker) Hijack() (conn net.Conn, buffers *bufio.ReadWriter, err error) {
 	if t.conn, buffers, err = http.NewResponseController(t.ResponseWriter).Hijack(); err == nil {
 		t.credentials.tokenConnections.Store(t.conn, t.token)
-		t.credentials.closeIfRevoked(t.conn, t.token) // A reload may have run since the authorization.
+		t.credentials.closeIfGrantChanged(t.conn, t.token) // A reload may have run since the authorization.
 	}
 	return t.conn, buffers, err
 }
@@ -193,7 +205,7 @@ func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
 		return rpc.Grant{Role: rpc.RoleAnonymous, Credential: caller}, nil
 	}
 	identity, err := s.authority.InspectToken(token)
-	if errors.Is(err, auth.ErrExpired) {
+	if errors.Is(err, auth.ErrExpired) || errors.Is(err, auth.ErrUnknownKey) {
 		// Reads need no token. The grant is short, because this node's clock may be wrong.
 		return rpc.Grant{Role: rpc.RoleAnonymous, Credential: caller, ExpiresAt: time.Now().Add(expiredTokenRecheckInterval), Refusal: err}, nil
 	}

@@ -21,7 +21,7 @@ func (s *credentials) Describe(output chan<- *prometheus.Desc) {
 func (s *credentials) Collect(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(certificateExpiryMetric, prometheus.GaugeValue, float64(s.authority.GetCertificateExpiry()))
 	for _, token := range s.tokenConnections.Range {
-		_, _ = s.authority.InspectToken(token.(string)) // Records the use: an RPC connection presents its token only once.
+		_, _ = s.authority.InspectToken(token.(presentedToken).text) // Records the use: an RPC connection presents its token only once.
 	}
 	for scope, expiresAt := range s.authority.GetTokenExpiries() {
 		output <- prometheus.MustNewConstMetric(tokenExpiryMetric, prometheus.GaugeValue, float64(expiresAt), scope.String())

@@ -266,6 +266,8 @@ func TestKeyRotationOverlaps(t *testing.T) {
 	reload()
 	require.Eventually(t, func() bool { return rpc.CodeOf(callOnOldConnection()) == rpc.Unauthenticated }, waitTimeout, pollInterval)
 	require.Equal(t, http.StatusUnauthorized, n.getStatus(t, "/metrics", oldToken))
+	_, err := testProcedures[rpc.RoleAnonymous].Call(t.Context(), pool.Client(config.Address), new(rpc.Bytes))
+	require.NoError(t, err, "a retired token permits what needs no token")
 
 	require.NoError(t, os.WriteFile(config.TokenKeyFile, nil, 0o600))
 	reload()
