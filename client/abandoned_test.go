@@ -14,37 +14,54 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestAbandonedIDIsDeletedWhileItsReadIsUndecided(t *testing.T) {
-	var readCount atomic.Int64
-	var isDeleted atomic.Bool
-	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
-	listener := httptest.NewServer(server)
-	t.Cleanup(listener.Close)
-	t.Cleanup(server.Close)
-	address := listener.Listener.Addr().String()
-	protocol.Lookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-		return &protocol.LookupResponse{Locations: []*protocol.Location{{Address: address}}}, nil
-	})
-	protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) {
-		readCount.Add(1)
-		return nil, readstate.RefuseUncommitted.Refusal(1)
-	})
-	protocol.Remove.Handle(server, func(context.Context, *protocol.FileID) (*protocol.RemoveResponse, error) {
-		if readCount.Load() == 0 { // The first read ends the outage.
-			return nil, errNoReplica
-		}
-		isDeleted.Store(true)
-		return &protocol.RemoveResponse{}, nil
-	})
-	store, err := New(Config{Addresses: []string{address}, RetryTimeout: time.Millisecond})
-	require.NoError(t, err)
-	store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", &source{size: maxHedgedSize + 1})
-	require.Eventually(t, func() bool { return readCount.Load() >= 3 || isDeleted.Load() }, 20*time.Second, time.Millisecond)
-	require.NoError(t, store.Close())
-	knownbug.ExpectFailure(t, "The Go client can leave the bytes of a failed upload", `the abandoned id was not deleted`, func(t require.TestingT) {
-		require.True(t, isDeleted.Load(), "the abandoned id was not deleted")
-	})
+	const ownSize, otherSize, noCopy, noAnswer = maxHedgedSize + 1, 1, 0, -1
+	for storedSizes, expected := range map[[3]int]bool{
+		{ownSize, ownSize, noAnswer}:  true,
+		{ownSize, noCopy, noCopy}:     true,
+		{ownSize, noCopy, noAnswer}:   false,
+		{ownSize, ownSize, otherSize}: false,
+		{noCopy, noCopy, noCopy}:      false,
+	} {
+		var readCount, statCount atomic.Int64
+		var isDeleted atomic.Bool
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		listener := httptest.NewServer(server)
+		t.Cleanup(listener.Close)
+		t.Cleanup(server.Close)
+		address := listener.Listener.Addr().String()
+		protocol.Lookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			return &protocol.LookupResponse{Locations: []*protocol.Location{{Address: address}}}, nil
+		})
+		protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) {
+			readCount.Add(1)
+			return nil, readstate.RefuseUncommitted.Refusal(1)
+		})
+		protocol.StatAbandoned.Handle(server, func(context.Context, *protocol.AbandonRequest) (*protocol.FileInfo, error) {
+			switch size := storedSizes[(statCount.Add(1)-1)%3]; size {
+			case noCopy:
+				return nil, rpc.Errorf(rpc.NotFound, "no copy")
+			case noAnswer:
+				return nil, errNoReplica
+			default:
+				return &protocol.FileInfo{Size: uint64(size)}, nil
+			}
+		})
+		protocol.Remove.Handle(server, func(context.Context, *protocol.FileID) (*protocol.RemoveResponse, error) {
+			if readCount.Load() == 0 { // The first read ends the outage.
+				return nil, errNoReplica
+			}
+			isDeleted.Store(true)
+			return &protocol.RemoveResponse{}, nil
+		})
+		store, err := New(Config{Addresses: []string{address}, RetryTimeout: time.Millisecond})
+		require.NoError(t, err)
+		replica := store.pool.Client(address)
+		store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", &source{size: ownSize}, replica, replica, replica)
+		require.Eventually(t, func() bool { return readCount.Load() > 0 }, 20*time.Second, time.Millisecond)
+		require.NoError(t, store.Close()) // It waits for the round in progress.
+		require.Equal(t, expected, isDeleted.Load(), "stored sizes %v", storedSizes)
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // maxIDsPerClaim is the most ids that one call of IDOwner.ClaimFiles gets.
@@ -150,4 +151,4 @@ func (s *claimedIDs) discardVolume(volume uint32) { s.prefetcher.discardVolume(v
 func (s *claimedIDs) getDependencyName() string { return "claimed " + s.client.getDependencyName() }
 
 // abandon does nothing, because Upload releases the ids.
-func (s *claimedIDs) abandon(fileid.ID, string, *source) {}
+func (s *claimedIDs) abandon(fileid.ID, string, *source, ...*rpc.Client) {}

@@ -7,8 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -62,8 +65,8 @@ type abandonedSet struct {
 }
 
 // abandon deletes an id whose upload of body failed but may still be committed. Nobody
-// knows the id, so its file would otherwise occupy space forever.
-func (c *Client) abandon(id fileid.ID, token string, body *source) {
+// knows the id, so its file would otherwise occupy space forever. replicas are those of its assign.
+func (c *Client) abandon(id fileid.ID, token string, body *source, replicas ...*rpc.Client) {
 	isContent := body.newMatcher()
 	set := &c.abandoned
 	set.mutex.Lock()
@@ -73,7 +76,7 @@ func (c *Client) abandon(id fileid.ID, token string, body *source) {
 	}
 	set.count++
 	set.running.Go(func() {
-		c.removeAbandoned(id, token, isContent)
+		c.removeAbandoned(id, token, replicas, isContent)
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		set.count--
@@ -81,7 +84,7 @@ func (c *Client) abandon(id fileid.ID, token string, body *source) {
 }
 
 // removeAbandoned outlasts the outage that failed the upload, unless the client closes. A failure costs only space, and has no caller to report to.
-func (c *Client) removeAbandoned(id fileid.ID, token string, isContent func(FileInfo) bool) {
+func (c *Client) removeAbandoned(id fileid.ID, token string, replicas []*rpc.Client, isContent func(FileInfo) bool) {
 	err := c.removeAssigned(id, token)
 	for rpc.CodeOf(err).IsNodeSpecific() && !c.abandoned.isClosing() {
 		select {
@@ -90,10 +93,32 @@ func (c *Client) removeAbandoned(id fileid.ID, token string, isContent func(File
 		}
 		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
 		var info FileInfo
-		if info, err = c.statAssigned(id, token); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
+		info, err = c.statAssigned(id, token)
+		isOwnContent := err == nil && isContent(info) || readstate.IsUncommittedRefusal(err) && c.storesOnlyContent(id, token, replicas, isContent)
+		if isOwnContent || errors.Is(err, ErrNotFound) {
 			err = c.removeAssigned(id, token)
 		}
 	}
+}
+
+// storesOnlyContent reports whether replicas have the content under id, and leave no quorum for another one.
+func (c *Client) storesOnlyContent(id fileid.ID, abandonToken string, replicas []*rpc.Client, isContent func(FileInfo) bool) bool {
+	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken, DescribesStoredCopy: true}
+	copyCount, unknownCount := 0, 0
+	for _, replica := range replicas {
+		ctx, cancel := context.WithTimeout(c.ctx, timeouts.Request)
+		stored, err := protocol.StatAbandoned.Call(ctx, replica, request)
+		cancel()
+		switch code := rpc.CodeOf(err); {
+		case err == nil && isContent(newFileInfo("", stored)):
+			copyCount++
+		case err == nil, code == rpc.Conflict:
+			return false
+		case code != rpc.NotFound:
+			unknownCount++
+		}
+	}
+	return replicaset.HasUploadQuorum(copyCount) || copyCount > 0 && unknownCount == 0
 }
 
 // statAssigned describes an id that this client has assigned, with abandonToken if its own token may not read the file.

@@ -47,7 +47,7 @@ type idSource interface {
 	shouldPrefetch(body *source) bool
 	// discardVolume drops the prefetched ids of a volume that has failed an upload.
 	discardVolume(volume uint32)
-	abandon(id fileid.ID, token string, body *source)
+	abandon(id fileid.ID, token string, body *source, replicas ...*rpc.Client)
 	// getDependencyName selects the circuit breaker.
 	getDependencyName() string
 }
@@ -124,14 +124,14 @@ func (c *Client) upload(ctx context.Context, ids idSource, content io.Reader, at
 			if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
 				c.failedVolumes.addVolume(current.id.Volume)
 			}
-			ids.abandon(current.id, current.getAbandonToken(), body)
+			ids.abandon(current.id, current.getAbandonToken(), body, current.replicas...)
 		}
 		return err
 	}
 	scope := callScope{kind: body.getCallKind(), dependency: dependency{name: ids.getDependencyName()}}
 	err = c.retryTransfer(ctx, scope, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
-		ids.abandon(current.id, current.getAbandonToken(), body)
+		ids.abandon(current.id, current.getAbandonToken(), body, current.replicas...)
 	}
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
 		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)

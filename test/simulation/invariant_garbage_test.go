@@ -47,7 +47,7 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 }})
 
 // deleteUndecidedOrphans deletes the uncommitted ids of a volume that the application never got, if their 503 says so.
-// The Go client does not delete an id that it has abandoned while a read cannot show whose file it is.
+// The Go client does not delete an id that it has abandoned while a server is absent that could show whose file it is.
 func (s *simulation) deleteUndecidedOrphans(volume uint32) {
 	listing, _ := callMetadata(s, protocol.ListUncommittedFiles, new(protocol.ListFilesRequest))
 	for _, listed := range listing.GetVolumes() {

@@ -259,9 +259,11 @@ type AbandonRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	FileId string                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// From AssignedRun.abandon_tokens.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// StatAbandoned describes what this server stores under the id, whether or not that is saved.
+	DescribesStoredCopy bool `protobuf:"varint,3,opt,name=describes_stored_copy,json=describesStoredCopy,proto3" json:"describes_stored_copy,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AbandonRequest) Reset() {
@@ -308,6 +310,13 @@ func (x *AbandonRequest) GetToken() string {
 	return ""
 }
 
+func (x *AbandonRequest) GetDescribesStoredCopy() bool {
+	if x != nil {
+		return x.DescribesStoredCopy
+	}
+	return false
+}
+
 var File_internal_cluster_protocol_token_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_token_proto_rawDesc = "" +
@@ -327,10 +336,11 @@ const file_internal_cluster_protocol_token_proto_rawDesc = "" +
 	"callerName\x12 \n" +
 	"\vcollections\x18\x03 \x03(\tR\vcollections\"0\n" +
 	"\x18IssueUploadTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"?\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"s\n" +
 	"\x0eAbandonRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\tR\x06fileId\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05tokenB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x05token\x18\x02 \x01(\tR\x05token\x122\n" +
+	"\x15describes_stored_copy\x18\x03 \x01(\bR\x13describesStoredCopyB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_token_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@ package readstate
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -13,6 +14,13 @@ const WaiverCommand = "smalti admin accept-loss"
 // DescribeWaiver returns the commands that end the refusals of volume if disks do not return.
 func DescribeWaiver(volume uint32) string {
 	return fmt.Sprintf("if the absent disks are lost, run smalti admin recover --declare-loss, and then %s %d", WaiverCommand, volume)
+}
+
+const uncommittedCause = "replicas may have this file, and the metadata nodes may have lost its commit in their restart"
+
+// IsUncommittedRefusal reports whether err is that of RefuseUncommitted, which may have crossed the wire.
+func IsUncommittedRefusal(err error) bool {
+	return err != nil && strings.Contains(err.Error(), uncommittedCause)
 }
 
 // Refusal returns the Unavailable error of a for a key of volume, or nil for Found and NotFound.
@@ -35,7 +43,7 @@ func (a Answer) Refusal(volume uint32) error {
 		return rpc.Errorf(rpc.Unavailable, "one history of the metadata saved this file, and a diverged one deleted its id; "+
 			"delete it with smalti rm, or serve it with smalti admin recover --declare-loss, and then %s %d", WaiverCommand, volume)
 	case RefuseUncommitted:
-		cause = "replicas may have this file, and the metadata nodes may have lost its commit in their restart; " +
+		cause = uncommittedCause + "; " +
 			"the replicas repeat the upload until the volume is sealed; after that, smalti admin recover includes the file, and smalti rm deletes it; " +
 			"during an upgrade, removed replicas can deny the file only after smalti admin finalize"
 	}

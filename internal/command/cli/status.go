@@ -115,6 +115,7 @@ func printOverview(overview *statuspage.Overview) error {
 		humanize.Comma(int64(storage.LiveFileCount)), humanize.IBytes(storage.StoredBytes), humanize.IBytes(storage.GarbageBytes))
 	if storage.UncommittedBytes > 0 {
 		fmt.Printf("         %s is left from failed uploads; see \"smalti ls --uncommitted\"\n", humanize.IBytes(storage.UncommittedBytes))
+		fmt.Println("         Their ids can get 503 until \"smalti rm\" deletes them. First check that no application has them.")
 	}
 	fmt.Printf("Deletes  %s\n", quoteMessage(cmp.Or(overview.Deletes.Summary, "not reported by this node's release")))
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",

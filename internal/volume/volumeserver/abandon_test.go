@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -40,6 +41,17 @@ func TestOnlyTheAbandonTokenOfAnIDAbandonsIt(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, len(content), info.Size)
 	_, err = protocol.StatAbandoned.Call(t.Context(), c.a.getClient(), &protocol.AbandonRequest{FileId: other.String(), Token: token})
+	require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(err))
+
+	statStoredCopy := func(id fileid.ID, token string) (*protocol.FileInfo, error) {
+		request := &protocol.AbandonRequest{FileId: id.String(), Token: token, DescribesStoredCopy: true}
+		return protocol.StatAbandoned.Call(t.Context(), c.a.getClient(), request)
+	}
+	require.Eventually(t, func() bool {
+		stored, _ := statStoredCopy(id, token)
+		return stored.GetSize() == info.Size && stored.GetChecksum() == info.Checksum
+	}, 20*time.Second, time.Millisecond)
+	_, err = statStoredCopy(other, token)
 	require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(err))
 
 	require.NoError(t, abandonFile(id.String(), token))
