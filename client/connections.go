@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/net/dial"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -33,6 +34,9 @@ const (
 	// A connection is closed after one to two idleCheckIntervals without use, before its server would close it.
 	idleCheckInterval = 10 * time.Second
 )
+
+// getPoolLimit fits maxPooledConnections to the descriptors. Open transfers count towards it, and have their own share.
+var getPoolLimit = sync.OnceValue(func() int { return min(maxPooledConnections, 2*descriptors.GetBudget().CacheCount) })
 
 // connection is an HTTP/1.1 connection for one transfer at a time. Unlike those of net/http,
 // it has no goroutines, so content goes from the socket to the caller's buffer without a handoff.
@@ -229,7 +233,7 @@ func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connec
 
 // dialSpare adds an idle connection in the background, if the limits allow.
 func (p *connectionPool) dialSpare(ctx context.Context, replica *rpc.Client) {
-	if p.openCount.Load() >= maxPooledConnections || p.spareDialCount.Load() >= maxSpareDials {
+	if int(p.openCount.Load()) >= getPoolLimit() || p.spareDialCount.Load() >= maxSpareDials {
 		return
 	}
 	p.spareDialCount.Add(1)
@@ -247,7 +251,7 @@ func (p *connectionPool) release(c *connection) {
 	c.idleSince = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !isOpen || p.isClosed || p.openCount.Load() > maxPooledConnections {
+	if !isOpen || p.isClosed || int(p.openCount.Load()) > getPoolLimit() {
 		p.discard(c)
 		return
 	}

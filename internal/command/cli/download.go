@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -52,7 +53,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		}
 		return streamLimiter.limitIfStreamed(info.Size, func() error { return downloadFile(ctx, id, line) })
 	}
-	err = runBatch(ctx, input.listRows, parallelDownloadCount, func(ctx context.Context, row listRow) error {
+	err = runBatch(ctx, input.listRows, min(parallelDownloadCount, descriptors.GetBudget().TransferCount), func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
 			err = limiter.run(func() error {
@@ -127,7 +128,7 @@ func (d *outputDirectory) recordDirectories(name string) {
 // syncDirectories must follow the last createFile.
 func (d *outputDirectory) syncDirectories() error {
 	var group errgroup.Group
-	group.SetLimit(parallelDownloadCount)
+	group.SetLimit(min(parallelDownloadCount, descriptors.GetBudget().TransferCount))
 	for path := range d.changedDirectories {
 		group.Go(func() error { return syncDirectory(path) })
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
@@ -92,7 +93,7 @@ func (c *PutCommand) Run(ctx context.Context) error {
 	bytesInFlight := semaphore.NewWeighted(maxBytesInFlight)
 	var outputMutex sync.Mutex
 
-	return runBatch(ctx, slices.Values(sources), c.Parallel, func(ctx context.Context, source source) error {
+	return runBatch(ctx, slices.Values(sources), min(c.Parallel, descriptors.GetBudget().TransferCount), func(ctx context.Context, source source) error {
 		weight := min(source.size, maxFileWeight)
 		if err := cmp.Or(source.err, ctx.Err()); err != nil {
 			return err

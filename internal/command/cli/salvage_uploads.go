@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -83,7 +84,7 @@ func (c *PutCommand) uploadSalvagedFiles(ctx context.Context) error {
 	if err := u.openLog(); err != nil {
 		return err
 	}
-	err = runBatch(ctx, slices.Values(records), c.Parallel, func(ctx context.Context, record salvage.Record) error {
+	err = runBatch(ctx, slices.Values(records), min(c.Parallel, descriptors.GetBudget().TransferCount), func(ctx context.Context, record salvage.Record) error {
 		if err := u.processRecord(ctx, record); err != nil {
 			return fmt.Errorf("%s: %w", getSalvagedName(record), err)
 		}

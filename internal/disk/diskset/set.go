@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -60,7 +61,13 @@ func Reopen(paths []string, options storage.Options, registerer prometheus.Regis
 	return open(paths, options, registerer, true)
 }
 
+// fitOpenFiles returns storage.Options.MaxOpenFiles for each of diskCount disks, which share budget.
+func fitOpenFiles(configuredCount, diskCount int, budget descriptors.Budget) int {
+	return min(cmp.Or(configuredCount, storage.DefaultMaxOpenFiles), max(budget.CacheCount/max(diskCount, 1), 1))
+}
+
 func open(paths []string, options storage.Options, registerer prometheus.Registerer, isReopened bool) (*Set, error) {
+	options.MaxOpenFiles = fitOpenFiles(options.MaxOpenFiles, len(paths), descriptors.GetBudget())
 	s := &Set{options: options, isReopened: isReopened, changed: async.NewSignal(), initialized: make(chan struct{})}
 	for _, path := range paths {
 		path, err := filepath.Abs(path)

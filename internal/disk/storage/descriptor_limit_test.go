@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // limitedFS fails as a process does that has maxOpenFiles descriptors.
@@ -26,7 +25,7 @@ func (l limitedFS) OpenFile(name string, flags int) (vfs.File, error) {
 func TestFileCacheEvictsAFileWhenDescriptorsRunOut(t *testing.T) {
 	const maxOpenFiles = 32
 	options := makeOptions(limitedFS{&countingFS{FS: vfs.NewMemory(1)}, maxOpenFiles})
-	options.MaxOpenFiles, options.DisableJournal = defaultMaxOpenFiles, true
+	options.MaxOpenFiles, options.DisableJournal = DefaultMaxOpenFiles, true
 	disk := openReplicaWith(t, options).Disk()
 	var err error
 	for volume := uint32(100); volume < 100+2*maxOpenFiles && err == nil; volume++ {
@@ -35,7 +34,5 @@ func TestFileCacheEvictsAFileWhenDescriptorsRunOut(t *testing.T) {
 			_, err = storeFile(replica, Upload{Key: 1}, makeContent(1, 100))
 		}
 	}
-	knownbug.ExpectFailure(t, "Open volume files can exhaust a server's descriptors", syscall.EMFILE.Error(), func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, err)
 }

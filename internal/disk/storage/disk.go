@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	defaultMaxOpenFiles = 1024
+	// DefaultMaxOpenFiles is the default of Options.MaxOpenFiles.
+	DefaultMaxOpenFiles = 1024
 	// replicaConcurrency is how many replicas of a disk are opened or closed at once. A replay takes about 1 MiB.
 	replicaConcurrency = 8
 
@@ -133,7 +134,7 @@ func OpenDisk(options Options) (*Disk, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("disk", options.Directory)
 	d := &Disk{
 		options:         options,
-		files:           fileCache{limit: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)},
+		files:           fileCache{limit: cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)},
 		space:           spaceAccount{fs: options.FS, directory: options.Directory, capacityBytes: options.CapacityBytes},
 		checkpointSlots: make(chan struct{}, checkpointConcurrency),
 		replicas:        map[ReplicaID]*ReplicaStore{},

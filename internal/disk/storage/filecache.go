@@ -82,21 +82,32 @@ func (f *cachedFile) acquire(flags int) (vfs.File, error) {
 		return file, err
 	}
 	file, err := f.disk.options.FS.OpenFile(f.path, f.flags|flags)
+	cache := &f.disk.files
+	if errors.Is(err, syscall.EMFILE) && cache.evictFile(0) {
+		file, err = f.disk.options.FS.OpenFile(f.path, f.flags|flags)
+	}
 	if err != nil {
 		return nil, err
 	}
-	cache := &f.disk.files
-	var evicted vfs.File
 	cache.mutex.Lock()
 	f.file, f.element, f.userCount = file, cache.openFiles.PushFront(f), 1
-	for element := cache.openFiles.Back(); element != nil && cache.openFiles.Len() > cache.limit; element = element.Prev() {
+	cache.mutex.Unlock()
+	cache.evictFile(cache.limit)
+	return file, nil
+}
+
+// evictFile closes the least recently used file that is unused, if more than limit are open. It reports whether it has closed one.
+func (c *fileCache) evictFile(limit int) bool {
+	var evicted vfs.File
+	c.mutex.Lock()
+	for element := c.openFiles.Back(); element != nil && c.openFiles.Len() > limit; element = element.Prev() {
 		if evicted = element.Value.(*cachedFile).detachIfUnused(); evicted != nil {
 			break
 		}
 	}
-	cache.mutex.Unlock()
+	c.mutex.Unlock()
 	closeFile(evicted)
-	return file, nil
+	return evicted != nil
 }
 
 func (f *cachedFile) acquireIfOpen() (vfs.File, error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 )
 
@@ -89,7 +90,7 @@ func openStore(config Config, isNew bool) (_ *Store, err error) {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                cmp.Or(config.MemtableBytes, 16<<20),
 		CacheSize:                   cmp.Or(config.CacheBytes, 256<<20),
-		MaxOpenFiles:                maxOpenTables,
+		MaxOpenFiles:                min(maxOpenTables, descriptors.GetBudget().CacheCount),
 		MemTableStopWritesThreshold: noWriteStall,
 		L0StopWritesThreshold:       noWriteStall,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 4 },

@@ -119,10 +119,10 @@ func (c *Conn) releaseRequest() {
 func (c *Conn) IsReserve() bool { return c.isReserve }
 
 // BeginDrain stops counting a connection against the limit, because it only discards a refused body.
-// It returns false if maxDrainingCount connections already do that.
+// It returns false if Controller.reserveCount connections already do that.
 func (c *Conn) BeginDrain() bool {
 	open, draining := &c.controller.connectionCount, &c.controller.drainingCount
-	if draining.Add(1) > maxDrainingCount || !c.counter.CompareAndSwap(open, draining) {
+	if draining.Add(1) > c.controller.reserveCount || !c.counter.CompareAndSwap(open, draining) {
 		draining.Add(-1)
 		return false
 	}

@@ -15,6 +15,7 @@
 package admission
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -28,10 +29,8 @@ import (
 
 const (
 	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
-	// As many again are left for the origins other than OriginCaller.
+	// As many again are left for the origins other than OriginCaller, and as many may discard the rest of a refused body.
 	reserveConnectionCount = 1024
-	// maxDrainingCount further connections may discard the rest of a refused body.
-	maxDrainingCount = 1024
 	// minIdleTimeout applies at the limit of connections.
 	minIdleTimeout = 2 * time.Second
 )
@@ -39,6 +38,8 @@ const (
 // Config has the limits of a node.
 type Config struct {
 	MaxConnections int
+	// MaxReserveCount, unless 0, lowers reserveConnectionCount.
+	MaxReserveCount int
 	// ThreadCount is the number of threads that run Go code.
 	ThreadCount int
 	// HasOnlyLocalCallers replaces the limit on accepts with refusals. Such callers need no handshake and have no other node, so a dropped SYN only stalls them.
@@ -50,6 +51,7 @@ type Config struct {
 // Controller admits the connections and the HTTP requests of one node. It is safe for concurrent use.
 type Controller struct {
 	maxConnectionCount    int64
+	reserveCount          int64
 	connectionCount       atomic.Int64
 	drainingCount         atomic.Int64
 	errTooManyConnections error
@@ -69,6 +71,7 @@ func NewController(config Config) *Controller {
 	factory := promauto.With(config.Metrics)
 	c := &Controller{
 		maxConnectionCount:    int64(config.MaxConnections),
+		reserveCount:          int64(min(cmp.Or(config.MaxReserveCount, reserveConnectionCount), reserveConnectionCount)),
 		errTooManyConnections: rpc.Errorf(rpc.Overloaded, "overloaded: the node has reached --max-connections of %d", config.MaxConnections),
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections.",
@@ -90,7 +93,7 @@ func (c *Controller) Accept(socket Socket, isTLS bool, origin Origin) *Conn {
 	}
 	count := c.connectionCount.Add(1)
 	conn.counter.Store(&c.connectionCount)
-	if excess := count - c.maxConnectionCount; excess > 2*reserveConnectionCount || excess > reserveConnectionCount && origin == OriginCaller {
+	if excess := count - c.maxConnectionCount; excess > 2*c.reserveCount || excess > c.reserveCount && origin == OriginCaller {
 		c.refusedConnections.Inc()
 		conn.reset()
 		return nil

@@ -199,3 +199,12 @@ func TestConnectionsBeyondTheLimit(t *testing.T) {
 	}
 	require.Nil(t, c.Accept(new(net.TCPConn), false, OriginPeer))
 }
+
+func TestReserveConnectionsFitTheDescriptors(t *testing.T) {
+	const limit, reserveCount = 10, 3
+	c := NewController(Config{MaxConnections: limit, MaxReserveCount: reserveCount, ThreadCount: 1})
+	for range limit + 2*reserveCount {
+		require.NotNil(t, c.Accept(new(net.TCPConn), false, OriginPeer))
+	}
+	require.Nil(t, c.Accept(new(net.TCPConn), false, OriginPeer))
+}

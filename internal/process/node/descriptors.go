@@ -2,6 +2,8 @@ package node
 
 import (
 	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 )
 
 // descriptorTableSize takes 128 KiB of the kernel's memory.
@@ -20,12 +22,12 @@ func growDescriptorTable() {
 	}
 }
 
-// fitMaxConnections returns Config.MaxConnections, lowered so that half of the descriptors are left for files and peers.
+// fitMaxConnections returns Config.MaxConnections, lowered so that every connection has the descriptors for a streamed upload.
 func (n *Node) fitMaxConnections() int {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || limit.Cur/2 >= uint64(n.Config.MaxConnections) {
+	transferCount := descriptors.GetBudget().TransferCount
+	if transferCount >= n.Config.MaxConnections {
 		return n.Config.MaxConnections
 	}
-	n.Logger.Warn("lowered --max-connections to half of RLIMIT_NOFILE; raise that with ulimit -n or LimitNOFILE", "max_connections", limit.Cur/2)
-	return int(limit.Cur / 2)
+	n.Logger.Warn("lowered --max-connections to a quarter of RLIMIT_NOFILE; raise that with ulimit -n or LimitNOFILE", "max_connections", transferCount)
+	return transferCount
 }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestMaxConnectionsLeavesDescriptorsForStreamedUploads(t *testing.T) {
@@ -21,7 +19,5 @@ func TestMaxConnectionsLeavesDescriptorsForStreamedUploads(t *testing.T) {
 	n := &Node{Config: new(Config), Logger: slog.New(slog.DiscardHandler)}
 	n.Config.MaxConnections = math.MaxInt32
 	connectionCount := uint64(n.fitMaxConnections())
-	knownbug.ExpectFailure(t, "Slow uploads can exhaust a node's descriptors", `is not less than`, func(t require.TestingT) {
-		require.Less(t, descriptorsPerUpload*connectionCount, limit.Cur)
-	})
+	require.Less(t, descriptorsPerUpload*connectionCount, limit.Cur)
 }

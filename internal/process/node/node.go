@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mosaic-lens/smalti/internal/base/descriptors"
 	"github.com/mosaic-lens/smalti/internal/base/stagetrace"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
@@ -117,7 +118,8 @@ func (n *Node) Run(ctx context.Context) (runErr error) {
 		Audit:         auditLog,
 		Auth:          &n.credentials.authority,
 		Admission: admission.NewController(admission.Config{
-			MaxConnections: n.fitMaxConnections(), ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
+			MaxConnections: n.fitMaxConnections(), MaxReserveCount: descriptors.GetBudget().ReserveCount,
+			ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
 			HasOnlyLocalCallers: !n.Config.isMember() && !n.Config.hasCredentials(),
 		}),
 		AuthorizeConnection: n.credentials.authorizeConnection,
