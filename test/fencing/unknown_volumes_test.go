@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -49,6 +50,22 @@ func TestSkippedVolumeIDsAreReleasedAfterASecondRestart(t *testing.T) {
 		}
 		c.startReady(servers[2].address, disks...)
 		time.Sleep(20 * time.Second)
+		require.False(c.t, c.mayLackVolumes())
+	})
+}
+
+func TestSkippedVolumeIDsAreReleasedWhileTheReturnedDiskHasDeletedFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.sendToAny(http.StatusAccepted, http.MethodDelete, c.saveFiles(20)[0], "")
+		time.Sleep(time.Minute)
+		disks := c.powerOff(servers[2])
+		for range 2 {
+			c.restartMetadata()
+			time.Sleep(time.Minute)
+		}
+		require.True(c.t, c.mayLackVolumes())
+		c.startReady(servers[2].address, disks...)
+		time.Sleep(time.Minute)
 		require.False(c.t, c.mayLackVolumes())
 	})
 }

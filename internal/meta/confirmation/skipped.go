@@ -47,7 +47,13 @@ func (s *Service) hasHeardEveryDisk(markerSlot uint64) bool {
 			return false
 		}
 	}
-	return len(s.config.State.ListServersWithSilentDisks()) == 0
+	// The record of a silence outlasts it, until the disk has erased the files that were deleted before.
+	for _, server := range s.config.State.ListServersWithSilentDisks() {
+		if slices.ContainsFunc(server.SilentDisks, func(disk metadata.SilentDisk) bool { return !heardDisks[disk.ID] }) {
+			return false
+		}
+	}
+	return true
 }
 
 // releaseSkippedVolumes declares the skipped ids from firstID on unused, once every disk of servers has been in contact since
