@@ -68,6 +68,22 @@ func TestReadsContinueWithoutAnyMetadataNode(t *testing.T) {
 	}
 }
 
+func TestStatDescribesAFileWithoutTheMetadataMajority(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3, Environment: []string{"SMALTI_OUTAGE_READS=true"}})
+	info, err := newClient(t, c).Upload(t.Context(), strings.NewReader("content"), client.Attributes{})
+	require.NoError(t, err)
+	time.Sleep(time.Second) // The replicas verify their copies.
+	cluster.Kill(c.MetadataNodes[1:]...)
+	var output []byte
+	// Only a starved machine makes a replica miss its deadline.
+	cluster.WaitUntil(t, waitTimeout, "smalti stat succeeds", func() bool {
+		output, err = c.NewCommand("stat", info.ID).Output()
+		return err == nil
+	})
+	require.Regexp(t, `(?s)Size +7 .*Replicas +unknown`, string(output))
+}
+
 func newClient(t *testing.T, c *cluster.Cluster) *client.Client {
 	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(c.MetadataNodes)})
 	require.NoError(t, err)

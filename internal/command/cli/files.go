@@ -188,8 +188,11 @@ func (c *StatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An outage read describes the file without the metadata majority, which the lookup needs.
 	locations, err := store.Lookup(ctx, info.ID)
-	if err != nil {
+	if errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "The replicas are unknown: %v\n", err)
+	} else if err != nil {
 		return err
 	}
 	record := newFileRecord(info, "")
@@ -206,6 +209,6 @@ func (c *StatCommand) Run(ctx context.Context) error {
 	t.addRow("Size", fmt.Sprintf("%d (%s)", record.Size, humanize.IBytes(uint64(record.Size))))
 	t.addRow("ETag", record.ETag)
 	t.addRow("Modified", record.ModifiedAt.Format(time.RFC3339))
-	t.addRow("Replicas", strings.Join(record.Replicas, " "))
+	t.addRow("Replicas", cmp.Or(strings.Join(record.Replicas, " "), "unknown"))
 	return t.Flush()
 }
