@@ -33,7 +33,8 @@ type locator struct {
 	// isLookupLate is set from a lookup that failed or outlasted lookupHedgeDelay, until one succeeds.
 	isLookupLate, isProbing atomic.Bool
 
-	mutex   sync.RWMutex
+	mutex sync.RWMutex
+	// servers has sorted, distinct addresses.
 	servers *protocol.ServerAddresses
 	// volumes has the sorted volume ids of each server that has answered.
 	volumes map[string][]uint32
@@ -69,14 +70,34 @@ func (c *Client) refreshServers() (hasChanged bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, scanTimeout)
 	defer cancel()
 	servers, err := protocol.ListServerAddresses.CallAny(ctx, c.metadata, request)
-	// An empty list is unchanged, or is that of a node that has lost its disk.
-	if err != nil || len(servers.Addresses) == 0 {
+	if err != nil {
 		return false, err
 	}
+	return l.updateServers(servers), nil
+}
+
+// updateServers applies a response of ListServerAddresses. One with a lower log index than l.servers only adds
+// addresses: its node may be outdated, or may have a rebuilt log, whose indexes start again.
+func (l *locator) updateServers(servers *protocol.ServerAddresses) (hasChanged bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	known := l.servers.GetAddresses()
+	if len(servers.Addresses) == 0 { // The list is unchanged, or is that of a node that has lost its disk.
+		if l.servers != nil && servers.Digest == l.servers.Digest {
+			l.servers.Index = max(l.servers.Index, servers.Index)
+		}
+		return false
+	}
+	if servers.Index < l.servers.GetIndex() {
+		merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, servers.Addresses))))
+		if len(merged) == len(known) {
+			return false
+		}
+		servers = &protocol.ServerAddresses{Addresses: merged, Index: l.servers.Index}
+	}
+	servers.Addresses = slices.Compact(slices.Sorted(slices.Values(servers.Addresses)))
 	l.servers, l.volumes, l.scanDone = servers, map[string][]uint32{}, nil
-	return true, nil
+	return true
 }
 
 // locateForRead returns the replicas of volume as locationCache.get does, from the metadata nodes or else from the volume servers.

@@ -52,3 +52,23 @@ func TestReadIsLocatedAfterAFailedScanWhileItsLookupHangs(t *testing.T) {
 	require.EqualValues(t, 2, scanCount.Load())
 	require.Nil(t, store.locations.get(7), "the list lacks two replicas")
 }
+
+func TestOutdatedServerListRemovesNoServer(t *testing.T) {
+	var l locator
+	update := func(index uint64, addresses ...string) bool {
+		return l.updateServers(&protocol.ServerAddresses{Addresses: addresses, Digest: index, Index: index})
+	}
+	require.True(t, update(20, "b:1", "a:1"))
+	l.volumes["b:1"] = []uint32{7}
+	require.False(t, update(10, "a:1"))
+	require.Equal(t, []string{"a:1", "b:1"}, l.servers.Addresses)
+	require.Contains(t, l.volumes, "b:1")
+
+	require.True(t, update(5, "c:1"), "a rebuilt log has lower indexes")
+	require.Equal(t, []string{"a:1", "b:1", "c:1"}, l.servers.Addresses)
+	require.True(t, update(20, "b:1", "a:1"))
+	require.Equal(t, []string{"a:1", "b:1"}, l.servers.Addresses)
+
+	require.False(t, l.updateServers(&protocol.ServerAddresses{Digest: 20, Index: 40}))
+	require.False(t, update(30, "a:1"), "an unchanged list has the index of its last response")
+}

@@ -15,7 +15,7 @@ A **set** is the replica ids of a volume and their addresses, learners included.
 
 ## Proof
 
-We assume that one address names one process at a time. Take a read that got 200 from the set S, whose last change was at slot c, and a delete that was chosen before the read arrived.
+We assume that one address names one process at a time; the [lease](bugs/superseded-servers-serve-deleted-files.md) replaces that assumption by one on clocks. Take a read that got 200 from the set S, whose last change was at slot c, and a delete that was chosen before the read arrived.
 Its proposer validated it against the ordered state at some slot v, so by the window rule its slot is below v plus one window. Let X be its coordinator, whose token was current at v.
 
 | v | Why a replica of S knows of the delete |
@@ -76,5 +76,4 @@ Once an import is finished only the second kind remains, so a volume that is cut
 | Rely on the two replicas that sync an acknowledged delete | Our first design. A coordinator with an old set gets two acknowledgements from replicas that were replaced, and the new set has none. Only the proposer knows the current set |
 | Two replicas of three | Enough for deletes that got 202, but not for those that only a lookup reported, nor after two replacements |
 | Tokens as part of the set | Every restart would unsettle all volumes of its server. After a power loss of all servers, only "the same address" could settle them, which is the assumption above |
-| A lease that ends these reads after some hours | It would end the doubt about clones without an operator, but stop the reads of a long outage, and rest on clocks that a suspended host stops |
 | A stale lookup at a metadata node of the minority | It does nothing when all five are down. The list of servers works in both cases |

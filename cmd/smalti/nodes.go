@@ -156,7 +156,9 @@ type volumeCommand struct {
 	JournalDir       string `type:"path" placeholder:"DIR" help:"Directory on flash in which all disks commit their uploads. Default: each disk syncs its own files."`
 	DisableJournal   bool   `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
 	DirectLargeFiles bool   `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
-	OutageReads      bool   `help:"Serve reads without the metadata majority, if all replicas of the volume set this. Servers that were superseded while they still run can then serve deleted files."`
+
+	OutageReads     bool          `help:"Serve reads without the metadata majority, if all replicas of the volume set this. Set it on all volume servers or on none."`
+	OutageReadLease time.Duration `default:"5m" help:"How long outage reads continue. Deletes wait that long after all replicas of a volume have restarted at once. With 0 neither applies, and superseded servers can serve deleted files."`
 }
 
 func (*volumeCommand) Help() string {
@@ -196,7 +198,8 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
 		ReadCacheSize: int64(*cmp.Or(c.ReadCacheSize, new(config.FitToMemory(maxDefaultReadCacheSize, 16)))), CacheMaxAge: c.CacheMaxAge,
-		JournalDirectory: c.JournalDir, DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles, OutageReads: c.OutageReads,
+		JournalDirectory: c.JournalDir, DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
+		OutageReads: c.OutageReads, OutageReadLease: c.OutageReadLease,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil
 }

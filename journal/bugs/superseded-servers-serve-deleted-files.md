@@ -7,20 +7,39 @@ Once, repair recreated the index replicas, and `admin confirm-stopped` was run w
 
 **Cause.** [Outage reads](../outage-reads.md) assume that an address leads to one process, and that an operator's confirmation is true.
 
-**Fix.** They are now the setting `outage-reads`, which is off by default. Every other read follows a round with the metadata majority. With the setting, the bug remains.
+**Fix.** They are now the setting `outage-reads`, which is off by default. Every other read follows a round with the metadata majority. With the setting, a [lease](../outage-reads.md#the-lease) removes both cases:
 
-## Failed designs
+1. A server reports for a read only within `outage-read-lease` of the start of its last successful barrier, by its monotonic and by its wall clock. A barrier closes every replica that was taken over before it.
+2. A replica that was not open since its volume's creation coordinates no delete for the lease and a sixteenth. After that, every set of processes with leases includes it, and so sees its intent.
+3. A peer that knows the same replica set records the replica's token, and passes on its own remaining wait. So a rolling restart or a move delays no delete.
+4. Each report has the tokens that its replica knows, and a read fails if one of them exceeds that of another reporter. The log does not send the new tokens of a sealed volume, so the set's fingerprint cannot have them.
 
-`TestEachDefenseOfOutageReadsFailsWithinTheFaultModel` visits every state of a small model of each. None was built into the servers: the whole-system simulation cannot stop one host's monotonic clock.
+Our first version of step 3 passed on only a wait that had ended. On real processes, the wait of recreated index replicas then started again after 30 s, and no delete got 202 within a minute.
 
-| Design | Holds through | Serves a deleted file after |
-|---|---|---|
-| The shards refuse a replica that their log has removed | Any clock fault | A partition that leaves the shards with the old replicas. Full replicas and cached files need no shard at all |
-| A lease on the monotonic clock, which deletes wait out if no replica's process has stayed the same | Partitions, paused processes, steps of the wall clock | A suspension of the hosts, which stops that clock |
-| The same on the wall clock | Partitions, suspended hosts | A step back |
-| The same on both clocks | Either fault alone | A suspension, with a wall clock that resumes where it stopped |
+## What the simulation showed
 
-A lease of length L would also end the reads of an outage after L, and refuse all deletes for L after every power loss of the site.
+The invariant `Cloned site` clones all volume servers, confirms falsely that the originals have stopped, repeats deletes at the clones until they get 202, and then reads at the originals. The lease is 40 s.
+
+| Fault of all originals meanwhile | Result |
+|---|---|
+| None; a pause; a step of the wall clock back by 40 or 160 s; a pause and a step | No deleted file is served |
+| A suspension that stops the monotonic clock | No deleted file is served |
+| A step back, with the wait of step 2 removed | A deleted file is served |
+| A suspension that stops the monotonic clock, and a step back | A deleted file is served |
+
+In that last execution the originals lost the log at 74.3 s. At 80.7 s they were suspended, and their wall clocks were set back by 160 s. The clones refused the delete until the lease had passed, and then acknowledged it.
+The originals resumed at 117.7 s, with 7 s of the lease used by either clock, and answered 200.
+
+## What remains
+
+| Case | Why |
+|---|---|
+| Both clocks of every original fail together | See below |
+| The lease is 0 | The operator has chosen reads of any length. The argument below then needs no suspension |
+| The successors have a shorter lease, or no `outage-reads` | They know only their own settings. The log could record those of every process, but a rebuild would lose the absent servers'. Not tried |
+
+A fence at the shards, which refuses a replica that their log has removed, was not built: the lease covers its one case. In the model of `TestEachDefenseOfOutageReadsFailsWithinTheFaultModel` it fails
+in a partition that leaves the shards with the old replicas, and full replicas and cached files need no shard at all.
 
 ## Why no design holds
 
@@ -33,6 +52,7 @@ Take any protocol in which the replicas of a volume, cut off from the log, answe
 The delete gets 202 in the third, since deletes are promised after a power loss. The copies and the metadata nodes see the same in the second, so it gets 202 there too.
 The originals see the same in the first and the second, so R gets 200 after that 202. Only a bound on clocks, an identity of hosts that no copy shares, or an operator's true statement after every power loss separates the executions, and each is a new assumption.
 
-**Tests.** `TestSupersededServersServeNoDeletedFile`. `TestSupersededServersWithOutageReadsServeNoDeletedFile` is expected to fail.
+**Tests.** `TestSupersededServersServeNoDeletedFile`, and those of `test/fencing/outage_lease_test.go`. `TestSupersededServersWithoutALeaseServeNoDeletedFile` and `TestSuccessorsWithOtherSettingsWaitForTheLease` are expected to fail.
 
-**Cost.** By default, every read gets 503 while the metadata nodes have no majority, or while its server cannot reach them. A normal read is unchanged; its speed was not measured.
+**Cost.** By default, every read gets 503 while the metadata nodes have no majority, or while its server cannot reach them. With the setting, those reads end after 5 minutes, and deletes get 503 for 5 minutes and 19 s after all replicas
+of their volume have restarted at once. Each server then makes one more barrier a second. A normal read is unchanged; its speed was not measured.

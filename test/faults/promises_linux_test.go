@@ -21,7 +21,10 @@ import (
 	"github.com/mosaic-lens/smalti/test/workload"
 )
 
-var promisesFlag = flag.Bool("promises", false, "run TestPromises, which injects each kind of fault at least once")
+var (
+	promisesFlag    = flag.Bool("promises", false, "run TestPromises, which injects each kind of fault at least once")
+	outageReadsFlag = flag.Bool("outage-reads", false, "run TestPromises with outage-reads, and without their lease, for which its deletes do not wait")
+)
 
 // Three zones of four hosts get RS(5,4).
 const zoneCount, zonedServerCount, zonedGatewayCount = 3, 12, 3
@@ -98,8 +101,10 @@ func deployZones(t *testing.T, seed uint64) *featureSchedule {
 	}
 	flagsByRole := map[string]string{
 		cluster.RoleMetadata: fmt.Sprintf("--volume-size %s --repair-grace-period %v --encode-after 3s --reclaim-deadline 20m", *volumeSizeFlag, *graceFlag),
-		cluster.RoleVolume:   "--outage-reads",
 		cluster.RoleIndex:    "--garbage-delay 25s --part-retention 25s",
+	}
+	if *outageReadsFlag {
+		flagsByRole[cluster.RoleVolume] = "--outage-reads --outage-read-lease 0s"
 	}
 	for _, node := range c.Nodes() {
 		require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
@@ -288,12 +293,16 @@ func (s *featureSchedule) cutPowerDuringRepair() {
 	s.waitUntilHealthy(true)
 }
 
-// runMetadataOutage expects most reads to work. Those of a volume whose replicas have just changed may fail.
+// runMetadataOutage expects no read to work, and with -outage-reads most. Those of a volume whose replicas have just changed may fail.
 func (s *featureSchedule) runMetadataOutage(inject func(*schedule, *Fault) func()) {
 	s.runFeatureOutage("no metadata majority", inject, func() {
 		readCount, fileCount := s.load.CountOutageReads()
 		s.run.t.Logf("%d of %d files were read without a metadata majority", readCount, fileCount)
-		assert.Greater(s.run.t, readCount, fileCount/2, "files that were read without a metadata majority")
+		if *outageReadsFlag {
+			assert.Greater(s.run.t, readCount, fileCount/2, "files that were read without a metadata majority")
+		} else {
+			assert.Zero(s.run.t, readCount, "files that were read without a metadata majority")
+		}
 	})
 }
 

@@ -173,6 +173,24 @@ func TestRebuildEndsTheReadsWithoutTheLog(t *testing.T) {
 	})
 }
 
+func TestServerWithTwoReplicasAnswersForBothWithoutTheLog(t *testing.T) {
+	skipWithDefaultReads(t)
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveFiles(3)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[2], ids[1], "")
+		servers = []*server{servers[0], c.startReady(servers[1].address, append(c.powerOff(servers[1]), c.powerOff(servers[2])...)...)}
+		time.Sleep(5 * time.Second)
+		for _, node := range c.metadataEndpoints {
+			c.network.CutOneWay(node.Endpoint, servers[0].Endpoint)
+			c.network.CutOneWay(node.Endpoint, servers[1].Endpoint)
+		}
+		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[1], ids[2], "")
+		c.expectEverywhere(http.StatusOK, ids[0], ids[0])
+		c.expectAt(servers, http.StatusNotFound, ids[1])
+		c.expectAt(servers, http.StatusServiceUnavailable, ids[2])
+	})
+}
+
 func skipWithDefaultReads(t *testing.T) {
 	if *usesDefaultReads {
 		t.Skip("needs outage-reads, which -default-reads turns off")

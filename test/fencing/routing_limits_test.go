@@ -24,7 +24,7 @@ func TestOutageReadsContinueWithTwoReplicasOnOneServer(t *testing.T) {
 		c.expectEverywhere(http.StatusOK, id, id)
 		c.cutFromMetadata(c.listServers()...)
 		time.Sleep(2 * time.Second)
-		c.expectKnown503("A volume with two replicas on one server has no outage reads", http.StatusOK, id)
+		c.expectEverywhere(http.StatusOK, id, id)
 	})
 }
 
@@ -66,10 +66,7 @@ func TestOutageReadsContinueAfterAnOutdatedMetadataNodeStarts(t *testing.T) {
 		c.startMetadataNode(2, outdated)
 		time.Sleep(time.Minute)
 		c.expectEverywhere(http.StatusOK, id, id)
-		err := statFile(late)
-		knownbug.ExpectFailure(c.t, "An outdated metadata node ends a gateway's outage reads", `unavailable`, func(t require.TestingT) {
-			require.NoError(t, err)
-		})
+		require.NoError(c.t, statFile(late))
 	})
 }
 

@@ -12,28 +12,28 @@ import (
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-// supersedingDeletes each delete id at copies of the disks of originals, which keep running without the log.
-var supersedingDeletes = map[string]func(c *cluster, originals []*server, id string){
-	"copies at the same addresses": func(c *cluster, originals []*server, id string) {
+// supersedingDeletes each call deleteAt with a copy of the disks of originals, which keep running without the log.
+var supersedingDeletes = map[string]func(c *cluster, originals []*server, deleteAt func(*server)){
+	"copies at the same addresses": func(c *cluster, originals []*server, deleteAt func(*server)) {
 		var clones []*server
 		for _, original := range originals {
 			clones = append(clones, c.startReady(original.address, original.copyDisks()...))
 			c.network.closeConnections(original.endpoint)
 		}
-		c.expect(http.StatusAccepted, http.MethodDelete, clones[0], id, "")
+		deleteAt(clones[0])
 		for index, original := range originals {
 			c.powerOff(clones[index])
 			c.network.restoreListener(original.endpoint)
 		}
 	},
-	"a false confirm-stopped": func(c *cluster, originals []*server, id string) {
+	"a false confirm-stopped": func(c *cluster, originals []*server, deleteAt func(*server)) {
 		var clones []*server
 		for _, original := range originals {
 			clones = append(clones, c.startReady(c.newAddress(), original.copyDisks()...))
 		}
 		_, err := protocol.ConfirmStopped.Call(c.t.Context(), c.admin, &protocol.ServerAddresses{Addresses: []string{originals[0].address}})
 		require.NoError(c.t, err)
-		c.expect(http.StatusAccepted, http.MethodDelete, clones[0], id, "")
+		deleteAt(clones[0])
 	},
 }
 
@@ -45,7 +45,7 @@ func checkSupersededReads(t *testing.T, options options, check func(t *testing.T
 				id := c.saveFiles(1)[0]
 				c.cutFromMetadata(originals...)
 				time.Sleep(time.Minute)
-				deleteFile(c, originals, id)
+				deleteFile(c, originals, func(s *server) { c.expect(http.StatusAccepted, http.MethodDelete, s, id, "") })
 				time.Sleep(5 * time.Second)
 				check(c.t, c.listStatuses(id, originals...))
 			})
@@ -59,7 +59,7 @@ func TestSupersededServersServeNoDeletedFile(t *testing.T) {
 	})
 }
 
-func TestSupersededServersWithOutageReadsServeNoDeletedFile(t *testing.T) {
+func TestSupersededServersWithoutALeaseServeNoDeletedFile(t *testing.T) {
 	skipWithDefaultReads(t)
 	checkSupersededReads(t, options{}, func(t *testing.T, statuses []int) {
 		knownbug.ExpectFailure(t, "With `outage-reads`, superseded servers can serve deleted files", `should not contain 200`, func(t require.TestingT) {

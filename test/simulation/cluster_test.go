@@ -109,6 +109,7 @@ func (s *simulation) startVolumeServer(m *machine) {
 		server, err := volumeserver.New(volumeserver.Config{
 			ClusterID: clusterID, Address: m.address, Rack: m.rack, MetadataAddresses: s.metadataAddresses,
 			FileSystem: system, Directories: directories, DiskCapacity: 1 << 30, ReadCacheSize: 1 << 20, OutageReads: s.hasOutageReads(),
+			OutageReadLease: s.getOutageReadLease(),
 		}, environment)
 		return gateway.WrapSubmit(server, s.metadataAddresses, environment), err
 	}

@@ -19,7 +19,11 @@ const maxServerListAge = 11 * time.Second
 // All volume disks are cloned to new hosts, while the originals run on without the log. Those serve no deleted
 // file, and once they are stopped, the command that the refusal names ends it.
 var _ = register(&invariants, invariant{name: "Cloned site", checkAfterConvergence: func(s *simulation) error {
-	if !harness.IsDeterministic || s.maxSeverity == disaster || !s.drawOneIn(8) || !s.isFinalized() {
+	period := 8
+	if s.getOutageReadLease() > 0 {
+		period = 2
+	}
+	if !harness.IsDeterministic || s.maxSeverity == disaster || !s.drawOneIn(period) || !s.isFinalized() {
 		return nil
 	}
 	s.round.severity = max(s.round.severity, transient)
@@ -34,6 +38,9 @@ var _ = register(&invariants, invariant{name: "Cloned site", checkAfterConvergen
 		for _, original := range originals {
 			s.readFile(f, original.address)
 		}
+	}
+	if s.getOutageReadLease() > 0 {
+		s.deleteAfterFalseConfirmation(files, originals, clones)
 	}
 	restartOriginals := s.crashMachines(vfs.KeepUnsynced, originals...)
 	restoreLinks()

@@ -16,6 +16,8 @@ var (
 	ListServerAddresses = rpc.Declare[ServerAddresses, ServerAddresses](622, "ListServerAddresses", rpc.RoleAnonymous)
 	// ConfirmStopped records an operator's statement that no earlier volume server process still runs at the addresses.
 	ConfirmStopped = rpc.Declare[ServerAddresses, ConfirmStoppedResponse](623, "ConfirmStopped", rpc.RoleAdmin)
+	// FencePredecessors is a procedure of a volume server, from cluster version 5 on. It uses neither the log nor a disk.
+	FencePredecessors = rpc.Declare[FencePredecessorsRequest, FencePredecessorsResponse](624, "FencePredecessors", rpc.RoleNode)
 )
 
 // ConfirmStoppedCommand is in the text of a refusal that lasts until a former replica answers, or an operator acts.

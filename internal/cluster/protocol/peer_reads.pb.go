@@ -297,7 +297,9 @@ func (x *CheckFilesRequest) GetSetFingerprints() []uint64 {
 type CheckFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A readstate.Report for each file.
-	Reports       []byte `protobuf:"bytes,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	Reports []byte `protobuf:"bytes,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	// One for each file. Release 0.4.0 sends none.
+	Tokens        []*ReplicaTokens `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,12 +341,243 @@ func (x *CheckFilesResponse) GetReports() []byte {
 	return nil
 }
 
+func (x *CheckFilesResponse) GetTokens() []*ReplicaTokens {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// ReplicaTokens has the highest fencing token that a replica knows for each of Volume.replicas, and its own token for itself.
+type ReplicaTokens struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []uint64               `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTokens) Reset() {
+	*x = ReplicaTokens{}
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTokens) ProtoMessage() {}
+
+func (x *ReplicaTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTokens.ProtoReflect.Descriptor instead.
+func (*ReplicaTokens) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplicaTokens) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// FencePredecessorsRequest asks replicas to serve no further read together with the predecessors of the caller's replicas.
+type FencePredecessorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fences        []*PredecessorFence    `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencePredecessorsRequest) Reset() {
+	*x = FencePredecessorsRequest{}
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencePredecessorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencePredecessorsRequest) ProtoMessage() {}
+
+func (x *FencePredecessorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencePredecessorsRequest.ProtoReflect.Descriptor instead.
+func (*FencePredecessorsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FencePredecessorsRequest) GetFences() []*PredecessorFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+type PredecessorFence struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Identifies the replica set as the caller knows it.
+	SetFingerprint uint64 `protobuf:"fixed64,2,opt,name=set_fingerprint,json=setFingerprint,proto3" json:"set_fingerprint,omitempty"`
+	// The caller's replica, and its fencing token.
+	Replica uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Token   uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// The replica that the caller expects at this server, and the highest token that the caller knows for it.
+	PeerReplica   uint32 `protobuf:"varint,5,opt,name=peer_replica,json=peerReplica,proto3" json:"peer_replica,omitempty"`
+	PeerToken     uint64 `protobuf:"varint,6,opt,name=peer_token,json=peerToken,proto3" json:"peer_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PredecessorFence) Reset() {
+	*x = PredecessorFence{}
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PredecessorFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PredecessorFence) ProtoMessage() {}
+
+func (x *PredecessorFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PredecessorFence.ProtoReflect.Descriptor instead.
+func (*PredecessorFence) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PredecessorFence) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *PredecessorFence) GetSetFingerprint() uint64 {
+	if x != nil {
+		return x.SetFingerprint
+	}
+	return 0
+}
+
+func (x *PredecessorFence) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *PredecessorFence) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *PredecessorFence) GetPeerReplica() uint32 {
+	if x != nil {
+		return x.PeerReplica
+	}
+	return 0
+}
+
+func (x *PredecessorFence) GetPeerToken() uint64 {
+	if x != nil {
+		return x.PeerToken
+	}
+	return 0
+}
+
+type FencePredecessorsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each fence: the time until the peer's own predecessors are fenced. It is negative if the peer has not recorded the fence.
+	DelaysNanoseconds []int64 `protobuf:"zigzag64,1,rep,packed,name=delays_nanoseconds,json=delaysNanoseconds,proto3" json:"delays_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FencePredecessorsResponse) Reset() {
+	*x = FencePredecessorsResponse{}
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencePredecessorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencePredecessorsResponse) ProtoMessage() {}
+
+func (x *FencePredecessorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencePredecessorsResponse.ProtoReflect.Descriptor instead.
+func (*FencePredecessorsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FencePredecessorsResponse) GetDelaysNanoseconds() []int64 {
+	if x != nil {
+		return x.DelaysNanoseconds
+	}
+	return nil
+}
+
 // ServerAddresses lists volume servers, as host:port.
 type ServerAddresses struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Identifies the list. If a request of ListServerAddresses has the current one, the response has no addresses.
 	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Only in a response of ListServerAddresses: the log index that the node has applied. Release 0.4.0 sends 0.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Only in a request of ConfirmStopped.
 	Guard         *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -353,7 +586,7 @@ type ServerAddresses struct {
 
 func (x *ServerAddresses) Reset() {
 	*x = ServerAddresses{}
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +598,7 @@ func (x *ServerAddresses) String() string {
 func (*ServerAddresses) ProtoMessage() {}
 
 func (x *ServerAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +611,7 @@ func (x *ServerAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerAddresses.ProtoReflect.Descriptor instead.
 func (*ServerAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServerAddresses) GetAddresses() []string {
@@ -391,6 +624,13 @@ func (x *ServerAddresses) GetAddresses() []string {
 func (x *ServerAddresses) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *ServerAddresses) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -412,7 +652,7 @@ type VolumeIDs struct {
 
 func (x *VolumeIDs) Reset() {
 	*x = VolumeIDs{}
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +664,7 @@ func (x *VolumeIDs) String() string {
 func (*VolumeIDs) ProtoMessage() {}
 
 func (x *VolumeIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +677,7 @@ func (x *VolumeIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIDs.ProtoReflect.Descriptor instead.
 func (*VolumeIDs) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VolumeIDs) GetVolumes() []uint32 {
@@ -457,7 +697,7 @@ type ConfirmStoppedResponse struct {
 
 func (x *ConfirmStoppedResponse) Reset() {
 	*x = ConfirmStoppedResponse{}
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +709,7 @@ func (x *ConfirmStoppedResponse) String() string {
 func (*ConfirmStoppedResponse) ProtoMessage() {}
 
 func (x *ConfirmStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_peer_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +722,7 @@ func (x *ConfirmStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmStoppedResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmStoppedResponse) GetVolumeCount() uint32 {
@@ -512,12 +752,28 @@ const file_internal_cluster_protocol_peer_reads_proto_rawDesc = "" +
 	"\x11CheckFilesRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\rR\breplicas\x12)\n" +
-	"\x10set_fingerprints\x18\x03 \x03(\x06R\x0fsetFingerprints\".\n" +
+	"\x10set_fingerprints\x18\x03 \x03(\x06R\x0fsetFingerprints\"f\n" +
 	"\x12CheckFilesResponse\x12\x18\n" +
-	"\areports\x18\x01 \x01(\fR\areports\"|\n" +
+	"\areports\x18\x01 \x01(\fR\areports\x126\n" +
+	"\x06tokens\x18\x02 \x03(\v2\x1e.smalti.protocol.ReplicaTokensR\x06tokens\"'\n" +
+	"\rReplicaTokens\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\"U\n" +
+	"\x18FencePredecessorsRequest\x129\n" +
+	"\x06fences\x18\x01 \x03(\v2!.smalti.protocol.PredecessorFenceR\x06fences\"\xc5\x01\n" +
+	"\x10PredecessorFence\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12'\n" +
+	"\x0fset_fingerprint\x18\x02 \x01(\x06R\x0esetFingerprint\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\x12!\n" +
+	"\fpeer_replica\x18\x05 \x01(\rR\vpeerReplica\x12\x1d\n" +
+	"\n" +
+	"peer_token\x18\x06 \x01(\x04R\tpeerToken\"J\n" +
+	"\x19FencePredecessorsResponse\x12-\n" +
+	"\x12delays_nanoseconds\x18\x01 \x03(\x12R\x11delaysNanoseconds\"\x92\x01\n" +
 	"\x0fServerAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\x123\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x123\n" +
 	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"%\n" +
 	"\tVolumeIDs\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\";\n" +
@@ -536,27 +792,33 @@ func file_internal_cluster_protocol_peer_reads_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_peer_reads_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_peer_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_protocol_peer_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_protocol_peer_reads_proto_goTypes = []any{
-	(*Membership)(nil),             // 0: smalti.protocol.Membership
-	(*DeleteCoordinator)(nil),      // 1: smalti.protocol.DeleteCoordinator
-	(*DeleteResponse)(nil),         // 2: smalti.protocol.DeleteResponse
-	(*RefusedDelete)(nil),          // 3: smalti.protocol.RefusedDelete
-	(*CheckFilesRequest)(nil),      // 4: smalti.protocol.CheckFilesRequest
-	(*CheckFilesResponse)(nil),     // 5: smalti.protocol.CheckFilesResponse
-	(*ServerAddresses)(nil),        // 6: smalti.protocol.ServerAddresses
-	(*VolumeIDs)(nil),              // 7: smalti.protocol.VolumeIDs
-	(*ConfirmStoppedResponse)(nil), // 8: smalti.protocol.ConfirmStoppedResponse
-	(*CommandGuard)(nil),           // 9: smalti.protocol.CommandGuard
+	(*Membership)(nil),                // 0: smalti.protocol.Membership
+	(*DeleteCoordinator)(nil),         // 1: smalti.protocol.DeleteCoordinator
+	(*DeleteResponse)(nil),            // 2: smalti.protocol.DeleteResponse
+	(*RefusedDelete)(nil),             // 3: smalti.protocol.RefusedDelete
+	(*CheckFilesRequest)(nil),         // 4: smalti.protocol.CheckFilesRequest
+	(*CheckFilesResponse)(nil),        // 5: smalti.protocol.CheckFilesResponse
+	(*ReplicaTokens)(nil),             // 6: smalti.protocol.ReplicaTokens
+	(*FencePredecessorsRequest)(nil),  // 7: smalti.protocol.FencePredecessorsRequest
+	(*PredecessorFence)(nil),          // 8: smalti.protocol.PredecessorFence
+	(*FencePredecessorsResponse)(nil), // 9: smalti.protocol.FencePredecessorsResponse
+	(*ServerAddresses)(nil),           // 10: smalti.protocol.ServerAddresses
+	(*VolumeIDs)(nil),                 // 11: smalti.protocol.VolumeIDs
+	(*ConfirmStoppedResponse)(nil),    // 12: smalti.protocol.ConfirmStoppedResponse
+	(*CommandGuard)(nil),              // 13: smalti.protocol.CommandGuard
 }
 var file_internal_cluster_protocol_peer_reads_proto_depIdxs = []int32{
-	3, // 0: smalti.protocol.DeleteResponse.refusals:type_name -> smalti.protocol.RefusedDelete
-	9, // 1: smalti.protocol.ServerAddresses.guard:type_name -> smalti.protocol.CommandGuard
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3,  // 0: smalti.protocol.DeleteResponse.refusals:type_name -> smalti.protocol.RefusedDelete
+	6,  // 1: smalti.protocol.CheckFilesResponse.tokens:type_name -> smalti.protocol.ReplicaTokens
+	8,  // 2: smalti.protocol.FencePredecessorsRequest.fences:type_name -> smalti.protocol.PredecessorFence
+	13, // 3: smalti.protocol.ServerAddresses.guard:type_name -> smalti.protocol.CommandGuard
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_peer_reads_proto_init() }
@@ -571,7 +833,7 @@ func file_internal_cluster_protocol_peer_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_peer_reads_proto_rawDesc), len(file_internal_cluster_protocol_peer_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

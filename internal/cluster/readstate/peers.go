@@ -1,5 +1,7 @@
 package readstate
 
+import "slices"
+
 // Report is what a replica knows of a key without asking the log. The values are on the wire.
 type Report uint8
 
@@ -70,11 +72,22 @@ func DecideFromPeers(reports []Report) Answer {
 	return RefuseWithoutLog
 }
 
+// HasSupersededReplica reports whether one of the replicas that have answered knows a higher fencing token for another than that one has.
+// tokens[i][j] is the token that replica i knows for replica j. tokens[i] is empty if replica i runs release 0.4.0.
+func HasSupersededReplica(tokens [][]uint64) bool {
+	for index, own := range tokens {
+		if index < len(own) && slices.ContainsFunc(tokens, func(known []uint64) bool { return index < len(known) && known[index] > own[index] }) {
+			return true
+		}
+	}
+	return false
+}
+
 // String describes why r keeps a read from succeeding, for an error message.
 func (r Report) String() string {
 	switch r {
 	case ReportIncomplete:
-		return "may lack a tombstone, or has outage-reads off"
+		return "may lack a tombstone, or has outage-reads off or an expired outage-read-lease"
 	case ReportInDoubt:
 		return "has the file as disputed, or has begun to delete it"
 	case ReportDeleted:

@@ -206,3 +206,9 @@ func TestEachRuleOfPeerReadsIsNeeded(t *testing.T) {
 		require.NotNil(t, violation, omitted)
 	}
 }
+
+func TestHasSupersededReplica(t *testing.T) {
+	require.False(t, HasSupersededReplica([][]uint64{{7, 0}, {3, 9}}), "a replica may know an earlier token of another")
+	require.True(t, HasSupersededReplica([][]uint64{{3, 9}, {7, 9}}))
+	require.False(t, HasSupersededReplica([][]uint64{nil, {7, 9}}), "release 0.4.0 sends no tokens")
+}

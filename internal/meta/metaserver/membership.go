@@ -118,7 +118,7 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 }
 
 func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
-	response := new(protocol.ServerAddresses)
+	response := &protocol.ServerAddresses{Index: s.state.Index()}
 	for _, server := range s.state.Servers() {
 		if !server.Removed {
 			response.Addresses = append(response.Addresses, server.Location.Address)

@@ -44,9 +44,11 @@ func (s *Session) startBarrier() (joined *Barrier) {
 
 func (s *Session) runBarrier(b *Barrier) {
 	var changes *protocol.SyncResponse
+	startTime := time.Now()
 	if changes, b.err = s.synchronize(); b.err == nil {
 		b.pendingDeletes = changes.PendingDeletes
 		s.isBarrierLate.Store(false)
+		s.leaseStartTime.Store(&startTime)
 	}
 	close(b.done)
 	if b.slowTimer.Stop() {

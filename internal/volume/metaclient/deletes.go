@@ -9,7 +9,7 @@ import (
 )
 
 // ErrCoordinatorRefused is the cause of the error of a delete whose coordinator is not a current replica, or is new in its volume.
-var ErrCoordinatorRefused = errors.New("the metadata nodes have refused this replica's delete")
+var ErrCoordinatorRefused = errors.New("this replica may not coordinate the delete")
 
 type pendingDelete struct {
 	file        uint64

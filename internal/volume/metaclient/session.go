@@ -32,8 +32,10 @@ type Config struct {
 	// GetCertificateExpiry returns a Unix time, or 0 without TLS.
 	GetCertificateExpiry func() int64
 	// OutageReads lets the replicas of a volume decide reads for each other while the barrier fails.
-	// They cannot tell an outage from their own replacement, so they may then serve a deleted file.
 	OutageReads bool
+	// OutageReadLease ends those reads that long after the start of the last successful barrier. With 0 they never
+	// end, and replicas that were replaced while they kept running may serve a deleted file.
+	OutageReadLease time.Duration
 
 	Version *version.Active
 	// Witness has the history that the metadata nodes must have. The session advances it.
@@ -103,11 +105,13 @@ type Session struct {
 	isBarrierLate atomic.Bool
 	// peerReadsEndTime is nil before the first EndPeerReads.
 	peerReadsEndTime atomic.Pointer[time.Time]
-	clock            *async.Lease[timebounds.Bounds]
-	heartbeats       heartbeatState
-	commits          batcher[Commit, protocol.FileState]
-	deletes          batcher[pendingDelete, string]
-	lookups          batcher[uint64, *protocol.FileRecord]
+	// leaseStartTime is the start of the last barrier that has succeeded, or nil.
+	leaseStartTime atomic.Pointer[time.Time]
+	clock          *async.Lease[timebounds.Bounds]
+	heartbeats     heartbeatState
+	commits        batcher[Commit, protocol.FileState]
+	deletes        batcher[pendingDelete, string]
+	lookups        batcher[uint64, *protocol.FileRecord]
 }
 
 // New returns a session that is not registered until Run.
@@ -143,6 +147,9 @@ func (s *Session) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runRegistration(registrationCtx) })
 	workers.Go(func() { s.runHeartbeats(registrationCtx) })
+	if s.GetOutageReadLease() > 0 {
+		workers.Go(func() { s.runLeaseRenewals(registrationCtx) })
+	}
 	s.runRefusalReports(ctx)
 	s.cancel()
 	workers.Wait()

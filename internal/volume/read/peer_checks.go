@@ -29,8 +29,8 @@ type peerChecker struct {
 type checkBatch struct {
 	request protocol.CheckFilesRequest
 	done    chan struct{}
-	// reports is set before done is closed. It is nil after an error.
-	reports []byte
+	// response is set before done is closed. It is nil after an error.
+	response *protocol.CheckFilesResponse
 }
 
 // pendingCheck is one file of a checkBatch. Its zero value has failed.
@@ -67,7 +67,7 @@ func (c *peerChecker) sendBatch(address string, batch *checkBatch) {
 	defer cancel()
 	c.service.metrics.peerCalls.Inc()
 	if response, err := protocol.CheckFiles.Call(ctx, c.service.config.Peers.Client(address), &batch.request); err == nil {
-		batch.reports = response.Reports
+		batch.response = response
 	}
 }
 
@@ -78,17 +78,21 @@ func (c *peerChecker) waitForCalls() {
 }
 
 // waitForReport returns readstate.ReportOtherSet if the call fails or ctx ends.
-func (p pendingCheck) waitForReport(ctx context.Context) readstate.Report {
+func (p pendingCheck) waitForReport(ctx context.Context) (report readstate.Report, tokens []uint64) {
 	if p.batch != nil {
 		select {
 		case <-p.batch.done:
-			if p.index < len(p.batch.reports) {
-				return readstate.Report(p.batch.reports[p.index])
+			response := p.batch.response
+			if p.index < len(response.GetTokens()) {
+				tokens = response.Tokens[p.index].Tokens
+			}
+			if p.index < len(response.GetReports()) {
+				return readstate.Report(response.Reports[p.index]), tokens
 			}
 		case <-ctx.Done():
 		}
 	}
-	return readstate.ReportOtherSet
+	return readstate.ReportOtherSet, nil
 }
 
 // handleCheckFiles answers on the connection's goroutine, since it only reads memory.
@@ -99,12 +103,10 @@ func (s *Service) handleCheckFiles(request *protocol.CheckFilesRequest, responde
 			fileCount, len(request.Replicas), len(request.SetFingerprints), maxCheckedFileCount))
 		return
 	}
-	reports := make([]byte, fileCount)
+	response := &protocol.CheckFilesResponse{Reports: make([]byte, fileCount), Tokens: make([]*protocol.ReplicaTokens, fileCount)}
 	for index, file := range request.Files {
-		volume, key := protocol.UnpackFile(file)
-		if r := s.manager.Get(volume); r != nil && r.ID() == request.Replicas[index] {
-			reports[index] = byte(r.ReportKey(key, request.SetFingerprints[index]))
-		}
+		report, tokens := s.manager.ReportFile(file, request.Replicas[index], request.SetFingerprints[index])
+		response.Reports[index], response.Tokens[index] = byte(report), &protocol.ReplicaTokens{Tokens: tokens}
 	}
-	responder.Reply(&protocol.CheckFilesResponse{Reports: reports}, nil)
+	responder.Reply(response, nil)
 }

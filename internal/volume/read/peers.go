@@ -18,6 +18,8 @@ import (
 type peerReports struct {
 	volume  *protocol.Volume
 	reports []readstate.Report
+	// hasSupersededReplica is the result of readstate.HasSupersededReplica.
+	hasSupersededReplica bool
 }
 
 // waitForBarrierOrPeers returns a barrier, or the record of a file that the replicas have found to be live during the call.
@@ -27,8 +29,9 @@ func (r Reader) waitForBarrierOrPeers(ctx context.Context, key uint32, deadline 
 	answer := readstate.RefuseWithoutLog
 	barrier, err := r.service.session.WaitForHedgedBarrier(ctx, deadline, func(ctx context.Context) bool {
 		if r.Volume().PermitsPeerReads() {
-			peers = r.collectReports(ctx, key)
-			answer = readstate.DecideFromPeers(peers.reports)
+			if peers = r.collectReports(ctx, key); !peers.hasSupersededReplica {
+				answer = readstate.DecideFromPeers(peers.reports)
+			}
 		}
 		return answer != readstate.RefuseWithoutLog
 	})
@@ -48,9 +51,9 @@ func (r Reader) waitForBarrierOrPeers(ctx context.Context, key uint32, deadline 
 func (r Reader) collectReports(ctx context.Context, key uint32) peerReports {
 	volume := r.Volume()
 	fingerprint := r.ComputeSetFingerprint(volume)
-	local := r.ReportKey(key, fingerprint)
+	local, localTokens := r.ReportKey(key, fingerprint)
 	if local <= readstate.ReportIncomplete {
-		return peerReports{&protocol.Volume{Replicas: []*protocol.VolumeMember{volume.FindMember(r.ID())}}, []readstate.Report{local}}
+		return peerReports{volume: &protocol.Volume{Replicas: []*protocol.VolumeMember{volume.FindMember(r.ID())}}, reports: []readstate.Report{local}}
 	}
 	checks, reports := make([]pendingCheck, len(volume.Replicas)), make([]readstate.Report, len(volume.Replicas))
 	for index, member := range volume.Replicas {
@@ -58,15 +61,16 @@ func (r Reader) collectReports(ctx context.Context, key uint32) peerReports {
 			checks[index] = r.service.peers.startCheck(member, r.PackFile(key), fingerprint)
 		}
 	}
+	tokens := make([][]uint64, len(volume.Replicas))
 	for index, member := range volume.Replicas {
-		if reports[index] = local; member.Id != r.ID() {
-			reports[index] = checks[index].waitForReport(ctx)
+		if reports[index], tokens[index] = local, localTokens; member.Id != r.ID() {
+			reports[index], tokens[index] = checks[index].waitForReport(ctx)
 		}
 		if reports[index] <= readstate.ReportIncomplete {
-			return peerReports{volume, reports[:index+1]}
+			return peerReports{volume: volume, reports: reports[:index+1]}
 		}
 	}
-	return peerReports{volume, reports}
+	return peerReports{volume, reports, readstate.HasSupersededReplica(tokens)}
 }
 
 func (p peerReports) listHolders() (holders []*protocol.VolumeMember) {
@@ -79,6 +83,9 @@ func (p peerReports) listHolders() (holders []*protocol.VolumeMember) {
 }
 
 func (p peerReports) String() string {
+	if p.hasSupersededReplica {
+		return "another process has taken over the disk of one of them"
+	}
 	descriptions := make([]string, len(p.reports))
 	for index, report := range p.reports {
 		descriptions[index] = fmt.Sprintf("%s %v", p.volume.Replicas[index].GetLocation().GetAddress(), report)

@@ -149,6 +149,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)
 		}
+		m.startFencing(replica)
 		m.replicas[volume.Id] = replica
 		// A read without the log needs the states. Maintenance loads those of a sealed replica at once, but at a limited rate.
 		if volume.State != protocol.VolumeState_VOLUME_STATE_SEALED {

@@ -33,6 +33,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/diskset"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -83,6 +84,7 @@ type Manager struct {
 	reports     reportQueue
 	readFaults  readFaultSet
 	uncommitted UncommittedSet
+	fences      fenceState
 
 	// mutex is never held during disk I/O.
 	mutex     sync.RWMutex
@@ -101,12 +103,14 @@ func NewManager(config Config) *Manager {
 		unopened:  map[uint32]*placement{},
 		colocated: map[uint32][]*Replica{},
 	}
+	m.fences.wake, m.fences.tokens = async.NewSignal(), map[storage.ReplicaID]uint64{}
 	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
 	m.session.SetInventory(m)
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
 	protocol.PersistVolume.Handle(config.RPC, m.persistVolume)
+	protocol.FencePredecessors.Handle(config.RPC, m.fencePredecessors)
 	protocol.PersistMove.Handle(config.RPC, m.persistMove)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.listUncommittedCopies)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)
@@ -138,6 +142,9 @@ func (m *Manager) AddDiskWorker(run func(context.Context, *Disk)) {
 // Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
 	m.workers.Go(m.runServerListUpdates)
+	if m.session.GetOutageReadLease() > 0 {
+		m.workers.Go(m.runFenceRequests)
+	}
 	m.session.Run(ctx)
 	m.cancel()
 	m.workers.Wait(context.Background())

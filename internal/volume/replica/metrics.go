@@ -22,6 +22,8 @@ func newMetrics(m *Manager) *metrics {
 		func() float64 { return float64(len(m.ListReplicas())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "uncompared_files", Help: "Copies from before cluster version 3 that need a second holder to be served."},
 		func() float64 { return float64(m.countUncomparedCopies()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "unfenced_replicas", Help: "Replicas that refuse deletes until the outage-read-lease of their predecessors has expired."},
+		func() float64 { return float64(m.countUnfencedReplicas()) })
 	return &metrics{
 		quarantinedFiles: m.config.NewCounter("displaced_files_total", "Copies that were replaced because they differed from the committed content."),
 	}

@@ -44,6 +44,9 @@ func (t *intentTable) removeReplica(id storage.ReplicaID) {
 // CommitDelete commits the tombstone of key with r as its coordinator, within a second.
 // From the call on, no replica of the volume serves key without the log.
 func (r *Replica) CommitDelete(ctx context.Context, key uint32) error {
+	if err := r.checkPredecessorsFenced(); err != nil {
+		return err
+	}
 	r.disk.deleteIntents.add(r.store.ID(), key)
 	if err := r.manager.session.Delete(ctx, r.PackFile(key), &protocol.DeleteCoordinator{Replica: r.id, Token: r.token}); err != nil {
 		return err
@@ -57,13 +60,51 @@ func (r *Replica) ComputeSetFingerprint(volume *protocol.Volume) uint64 {
 	return volume.ComputeSetFingerprint(r.manager.witness.GetRecoveryCount())
 }
 
-// ReportKey returns what r knows of key, for a caller that knows the replica set with setFingerprint. It does no I/O.
-func (r *Replica) ReportKey(key uint32, setFingerprint uint64) readstate.Report {
+// ReportFile is Replica.ReportKey for the replica with replicaID. The open replica answers for a colocated one,
+// which gets no tombstones, and whose copies are not verified.
+func (m *Manager) ReportFile(file uint64, replicaID uint32, setFingerprint uint64) (readstate.Report, []uint64) {
+	volumeID, key := protocol.UnpackFile(file)
+	open := m.Get(volumeID)
+	if open == nil {
+		return readstate.ReportOtherSet, nil
+	} else if open.id == replicaID {
+		return open.ReportKey(key, setFingerprint)
+	}
+	// A disk becomes usable after a listing that has discarded the file states of open. So those have the deletes of its earlier servers.
+	d, token := m.findColocatedDisk(open.Volume().FindMember(replicaID))
+	if d == nil {
+		return readstate.ReportOtherSet, nil
+	}
+	report, tokens := open.reportKeyAs(key, setFingerprint, replicaID, token)
+	if report >= readstate.ReportUnverified && d.deleteIntents.contains(storage.ReplicaID{Volume: volumeID, Replica: replicaID}, key) {
+		report = readstate.ReportInDoubt
+	}
+	return min(report, readstate.ReportUnverified), tokens
+}
+
+// findColocatedDisk returns the usable disk of member, which may be nil, and the token of its grant.
+func (m *Manager) findColocatedDisk(member *protocol.VolumeMember) (d *Disk, token uint64) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if d = m.findUsableDiskLocked(member.GetDisk()); d == nil || member.GetServer() != m.session.ServerID() {
+		return nil, 0
+	}
+	return d, d.grant.Token
+}
+
+// ReportKey returns what r knows of key, for a caller that knows the replica set with setFingerprint,
+// and the tokens of protocol.ReplicaTokens. It does no I/O.
+func (r *Replica) ReportKey(key uint32, setFingerprint uint64) (readstate.Report, []uint64) {
+	return r.reportKeyAs(key, setFingerprint, r.id, r.token)
+}
+
+func (r *Replica) reportKeyAs(key uint32, setFingerprint uint64, replicaID uint32, token uint64) (readstate.Report, []uint64) {
+	hasLease := !r.manager.session.IsOutageReadLeaseExpired() // It precedes Volume, which is then as recent as the lease.
 	volume := r.Volume()
 	facts := readstate.ReplicaKey{
 		IsSettled: volume.Membership.IsSettled(), IsDisputed: r.IsDisputed(key) && !volume.IsWaived, HasDeleteIntent: r.disk.deleteIntents.contains(r.store.ID(), key),
 		// PermitsPeerReads follows Volume, since it also waits for the tombstones that came with volume.
-		HasAllTombstones: r.manager.session.PermitsPeerReads() && !r.needsDropSearch() && r.CheckAnonymousDrop() == nil,
+		HasAllTombstones: hasLease && r.manager.session.PermitsPeerReads() && !r.needsDropSearch() && r.CheckAnonymousDrop() == nil,
 	}
 	r.mutex.RLock()
 	class := r.states.Classify(key)
@@ -71,5 +112,5 @@ func (r *Replica) ReportKey(key uint32, setFingerprint uint64) readstate.Report 
 	facts.IsDeleted, facts.IsVerified = class.IsDeleted, class.Proof == copystate.Verified || r.stripe.committed.Contains(key)
 	r.mutex.RUnlock()
 	facts.IsInSet = volume.PermitsPeerReads() && r.ComputeSetFingerprint(volume) == setFingerprint && !r.isClosed.Load()
-	return facts.Report()
+	return facts.Report(), r.manager.fences.listTokens(volume, replicaID, token)
 }

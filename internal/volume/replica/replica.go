@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -34,6 +35,8 @@ type Replica struct {
 	// anonymousDropReporter is the id of a replica for which hasAnonymousDrop is true, or 0.
 	anonymousDropReporter atomic.Uint32
 	hasSearchedDrops      atomic.Bool
+	// fenceTime is the time from which the predecessors of the replica serve no read, or nil if it has none to wait for.
+	fenceTime atomic.Pointer[time.Time]
 
 	origin        origin
 	confirmation  confirmation

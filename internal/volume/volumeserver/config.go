@@ -20,6 +20,9 @@ const (
 	DefaultClientTimeout = 30 * time.Second
 )
 
+// minOutageReadLease is several times the interval at which the lease is renewed.
+const minOutageReadLease = 5 * time.Second
+
 // Config describes a volume server. The zero value of an optional field selects its default.
 type Config struct {
 	// ClusterID is stored on every disk. A disk of another cluster is refused.
@@ -53,8 +56,9 @@ type Config struct {
 	JournalDirectory string
 	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
 	DisableJournal, DirectLargeFiles bool
-	// OutageReads is that of metaclient.Config. Optional.
-	OutageReads bool
+	// OutageReads and OutageReadLease are those of metaclient.Config. Optional.
+	OutageReads     bool
+	OutageReadLease time.Duration
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.
@@ -92,6 +96,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the maximum file size %d is not between 1 and %d bytes", c.MaxFileSize, int64(storage.MaxFileSize))
 	case c.JournalDirectory != "" && c.DisableJournal:
 		return errors.New("journal-dir and disable-journal contradict each other; remove one")
+	case c.OutageReadLease != 0 && c.OutageReadLease < minOutageReadLease:
+		return fmt.Errorf("outage-read-lease is %v; expected 0, or at least %v", c.OutageReadLease, minOutageReadLease)
 	case c.MemoryLimit < 0:
 		return fmt.Errorf("the memory limit %d is negative", c.MemoryLimit)
 	}

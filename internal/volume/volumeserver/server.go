@@ -92,7 +92,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.session = metaclient.New(metaclient.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress, Zone: environment.Zone},
 		Rack:     config.Rack, Host: config.Host, MachineID: config.MachineID, MetadataAddresses: config.MetadataAddresses,
-		GetCertificateExpiry: environment.Auth.GetCertificateExpiry, OutageReads: config.OutageReads,
+		GetCertificateExpiry: environment.Auth.GetCertificateExpiry, OutageReads: config.OutageReads, OutageReadLease: config.OutageReadLease,
 		Version: environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
 	})
 	s.manager = replica.NewManager(replica.Config{

@@ -23,6 +23,9 @@ func (*Process) SetPaused(isPaused bool) { requireZero(isPaused) }
 // SetClockOffset sets the error of the wall clock. It needs IsDeterministic.
 func (*Process) SetClockOffset(nanoseconds int64) { requireZero(nanoseconds) }
 
+// ShiftMonotonicClock adds to the monotonic clock. A suspension of the host is a pause whose duration is subtracted before its end. It needs IsDeterministic.
+func (*Process) ShiftMonotonicClock(nanoseconds int64) { requireZero(nanoseconds) }
+
 // RedirectDials connects every net.Dialer through source, for code without a dial.Connector. It needs IsDeterministic.
 func RedirectDials(source *Endpoint) { requireZero(source) }
 

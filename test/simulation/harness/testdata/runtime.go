@@ -99,6 +99,8 @@ func (p *SimulatedProcess) Enter() { getg().process = p }
 
 func (p *SimulatedProcess) SetClockOffset(nanoseconds int64) { p.wallOffset = nanoseconds }
 
+func (p *SimulatedProcess) ShiftMonotonicClock(nanoseconds int64) { p.monotonicOffset += nanoseconds }
+
 func (p *SimulatedProcess) SetPaused(isPaused bool) {
 	p.isPaused = isPaused
 	for !isPaused && !p.suspended.empty() {
