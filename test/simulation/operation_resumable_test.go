@@ -14,6 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -26,6 +29,8 @@ type resumableUpload struct {
 	offset int
 	fileID string
 	isGone bool
+	// expireTime is the Upload-Expires of the last HEAD after the faults, rounded up.
+	expireTime time.Time
 }
 
 // tusReply has the status 0 after a transport error.
@@ -41,14 +46,46 @@ var _ = register(&invariants, invariant{name: "Resumable uploads expire", checkC
 	if s.index == nil || s.index.lastUpload == nil {
 		return nil
 	}
-	if u := s.index.lastUpload; s.sendTus(u, http.MethodHead, nil).status != http.StatusNotFound {
-		return fmt.Errorf("the tus upload %s has not expired", u.path)
+	if err := s.checkUploadExpiry(s.index.lastUpload); err != nil {
+		return err
 	}
 	if s.index.lastUpload = nil; s.index.hasUnauditedRestore { // A restore hides the uploads at once, and their parts become orphans at their expiry.
 		s.sleep(2 * time.Duration(indexSettings.ResumableExpiryMs) * time.Millisecond)
 	}
 	return nil
 }})
+
+// maxExpiryLag is how far the expiry clock may trail the log time without an outage of the index.
+const maxExpiryLag = 10 * time.Second
+
+// getExpiryTime reads the index's expiry clock. isLate is set if that has skipped an outage, which it counts only after 24 hours.
+func (s *simulation) getExpiryTime() (now time.Time, isLate bool, _ error) {
+	current, err := callIndex(s, indexrpc.Query, &schema.Query{Kind: &schema.Query_GetState{GetState: new(schema.GetState)}})
+	if err != nil {
+		return now, false, err
+	}
+	now = time.UnixMilli(names.GetExpiryTimeMs(current.State))
+	return now, s.maxSeverity > tolerated && time.UnixMilli(current.State.TimeMs).Sub(now) > maxExpiryLag, nil
+}
+
+// checkUploadExpiry sends no HEAD before the reported expiry, since that request renews a finished upload.
+func (s *simulation) checkUploadExpiry(u *resumableUpload) error {
+	now, isLate, err := s.getExpiryTime()
+	if err != nil || isLate { // The lag may exceed convergenceTimeout.
+		return err
+	}
+	if now.Before(u.expireTime) {
+		return fmt.Errorf("the tus upload %s expires at %v, and the index's expiry clock is at %v", u.path, u.expireTime, now)
+	}
+	reply := s.sendTus(u, http.MethodHead, nil)
+	if reply.status == http.StatusNotFound {
+		return nil
+	}
+	if expireTime, err := http.ParseTime(reply.header.Get("Upload-Expires")); err == nil {
+		u.expireTime = expireTime.Add(time.Second)
+	}
+	return fmt.Errorf("the tus upload %s has not expired", u.path)
+}
 
 // raceInResumableUpload sends one content from two clients, whose links drop.
 func raceInResumableUpload(s *simulation) bool {
