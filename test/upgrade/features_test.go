@@ -146,6 +146,8 @@ func (s *site) addIndexNodes() {
 	s.RunCommand("init", "--setup-dir", filepath.Join(s.Directory, "setup"),
 		"--metadata", joinAddresses(s.MetadataNodes), "--index", joinAddresses(s.IndexNodes), "--volume", joinAddresses(s.VolumeServers))
 	appendSetting(s.t, regexp.MustCompile("(?m)^index.*").FindString(readText(s.t, getConfigPath(s.IndexNodes[0]))), s.MetadataNodes...)
+	// The status reports no later erasure while the index keeps the parts of a finished upload.
+	appendSetting(s.t, `garbage-delay = "20s"`, s.IndexNodes...)
 	for _, node := range s.IndexNodes {
 		s.RunCommand(append([]string{"bootstrap"}, node.Command[2:]...)...)
 	}

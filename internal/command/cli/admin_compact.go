@@ -36,7 +36,8 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 	if _, err := c.listTargets(ctx, s); err != nil { // It validates the arguments.
 		return err
 	}
-	inspection := newClusterInspection(c.Volume)
+	// The servers must be searched after the index has deleted its files.
+	inspection, indexObstacle := newClusterInspection(c.Volume), c.findIndexObstacle(ctx, s)
 	if err := inspection.inspectCluster(ctx, s); err != nil {
 		return err
 	}
@@ -51,14 +52,14 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 			printObstacles(remaining.obstacles)
 			return err
 		} else if remaining.countPending() > 0 {
-			return s.reportCompaction(remaining)
+			return c.reportCompaction(s, remaining, indexObstacle)
 		}
 		if err := inspection.inspectCluster(ctx, s); err != nil {
 			return err
 		}
 		summary = inspection.summarizeContents(c.MinGarbage)
 	}
-	return s.reportCompaction(summary)
+	return c.reportCompaction(s, summary, indexObstacle)
 }
 
 // compactInspected returns once nothing that inspection has found is pending, or after erasureTimeout without progress.
@@ -153,7 +154,12 @@ func printObstacles(obstacles []string) {
 	}
 }
 
-func (s *adminSession) reportCompaction(summary inspectionSummary) error {
+func (c *compactCommand) reportCompaction(s *adminSession, summary inspectionSummary, indexObstacle string) error {
+	if indexObstacle != "" && c.MinGarbage > 0 { // The command is asked for space, and not for an erasure.
+		fmt.Fprintln(os.Stderr, indexObstacle)
+	} else if indexObstacle != "" {
+		summary.obstacles = append(summary.obstacles, indexObstacle)
+	}
 	for _, replica := range summary.due {
 		summary.obstacles = append(summary.obstacles, fmt.Sprintf(`volume %d at %s: no compaction was granted; see "smalti status"`, replica.Volume, replica.Server))
 	}
@@ -164,6 +170,8 @@ func (s *adminSession) reportCompaction(summary inspectionSummary) error {
 	case len(summary.skipped) > 0:
 		fmt.Fprintf(os.Stderr, "Replicas skipped for --min-garbage: %d. They keep %s of garbage, which may include deleted files.\n",
 			len(summary.skipped), humanize.IBytes(sumGarbageBytes(summary.skipped)))
+		return nil
+	case indexObstacle != "":
 		return nil
 	}
 	return s.printCompletion()

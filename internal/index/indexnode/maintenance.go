@@ -14,8 +14,6 @@ import (
 const (
 	// absenceIntervalCount is the number of maintenance intervals without a report after which a node gets no work.
 	absenceIntervalCount = 3
-	// lifecyclePassesPerDay is the number of scans for expired objects in a lifecycle day.
-	lifecyclePassesPerDay = 8
 )
 
 func (r *replica) readState() (*schema.State, error) {
@@ -26,7 +24,7 @@ func (r *replica) readState() (*schema.State, error) {
 func getMaintenanceInterval(state *schema.State) time.Duration {
 	settings := state.Settings
 	shortestMs := min(settings.LeaseDurationMs, settings.GarbageDelayMs, settings.PartRetentionMs, settings.ResumableExpiryMs, settings.LifecycleDayMs)
-	return min(max(time.Duration(shortestMs)*time.Millisecond/lifecyclePassesPerDay, names.ReportInterval), idleReportInterval)
+	return min(max(time.Duration(shortestMs)*time.Millisecond/names.LifecyclePassesPerDay, names.ReportInterval), idleReportInterval)
 }
 
 // workShare divides background work among the nodes that report. All such work may be repeated, so
@@ -100,7 +98,7 @@ func (r *replica) applyLifecycleRules(ctx context.Context) error {
 	)
 	return r.repeatMaintenance(ctx, func(ctx context.Context, state *schema.State) error {
 		if cursor == nil {
-			period := state.TimeMs * lifecyclePassesPerDay / state.Settings.LifecycleDayMs
+			period := state.TimeMs * names.LifecyclePassesPerDay / state.Settings.LifecycleDayMs
 			if period == lastPeriod || !computeWorkShare(state, r.node.config.NodeIndex).includes(uint64(period)) {
 				return nil
 			}

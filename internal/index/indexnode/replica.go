@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -33,7 +34,9 @@ type replica struct {
 	// outageEndTime is when this node last tried to report after a gap. It is set before the first report.
 	outageEndTime atomic.Pointer[time.Time]
 	// garbageLagMs is how long the first file of the garbage queue has been due.
-	garbageLagMs  atomic.Int64
+	garbageLagMs atomic.Int64
+	// watermarks has immutable values. It is nil until recordWatermarks starts.
+	watermarks    atomic.Pointer[[]*indexrpc.GarbageWatermark]
 	archiveStatus archiveStatus
 	auditMutex    sync.Mutex
 	// historyProblem is why the last comparison with the archive failed, or nil.
@@ -88,6 +91,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		}
 		if n.config.Files != nil {
 			group.Go(func() error { return r.repeatMaintenance(ctx, r.collectGarbage) })
+			group.Go(func() error { return r.recordWatermarks(ctx) })
 		}
 		group.Go(func() error { return r.compareDigests(ctx) })
 		return r.log.Run(ctx)

@@ -82,6 +82,9 @@ func (r *replica) fillStoredStatus(status *indexrpc.NodeStatus) error {
 	if err != nil {
 		return err
 	}
+	if watermarks := r.watermarks.Load(); watermarks != nil {
+		status.GarbageWatermarks = *watermarks
+	}
 	status.IsLoading = state.IsLoading
 	status.UndecryptableAccessKeys, err = pebblestore.Read(r.store, r.node.config.SecretKey.listUndecryptableKeys)
 	return err

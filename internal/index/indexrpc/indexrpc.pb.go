@@ -368,7 +368,7 @@ func (x *NodeStatus) GetGarbageWatermarks() []*GarbageWatermark {
 }
 
 // GarbageWatermark says that the files of every object or upload that was deleted, replaced or ended before ended_before_ms
-// were deleted before collected_before_ms. Both are Unix times.
+// were deleted before collected_before_ms. Both are Unix times. The latter is 0 if the index had owned no file.
 type GarbageWatermark struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	EndedBeforeMs     int64                  `protobuf:"varint,1,opt,name=ended_before_ms,json=endedBeforeMs,proto3" json:"ended_before_ms,omitempty"`

@@ -54,6 +54,9 @@ func (s *snapshot) runQuery(query *schema.Query, result *schema.QueryResult) sch
 		if kind.GetState.GetHasGarbageWatermark() {
 			result.GarbageWatermarkMs = s.findGarbageWatermark()
 		}
+		if kind.GetState.GetHasGarbageBacklog() {
+			result.GarbageBacklog = s.findGarbageBacklog()
+		}
 	}
 	return schema.Status_OK
 }

@@ -956,8 +956,10 @@ type GetState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for QueryResult.garbage_watermark_ms.
 	HasGarbageWatermark bool `protobuf:"varint,10,opt,name=has_garbage_watermark,json=hasGarbageWatermark,proto3" json:"has_garbage_watermark,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Asks for QueryResult.garbage_backlog.
+	HasGarbageBacklog bool `protobuf:"varint,11,opt,name=has_garbage_backlog,json=hasGarbageBacklog,proto3" json:"has_garbage_backlog,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetState) Reset() {
@@ -993,6 +995,13 @@ func (*GetState) Descriptor() ([]byte, []int) {
 func (x *GetState) GetHasGarbageWatermark() bool {
 	if x != nil {
 		return x.HasGarbageWatermark
+	}
+	return false
+}
+
+func (x *GetState) GetHasGarbageBacklog() bool {
+	if x != nil {
+		return x.HasGarbageBacklog
 	}
 	return false
 }
@@ -1075,8 +1084,10 @@ type QueryResult struct {
 	State              *State        `protobuf:"bytes,17,opt,name=state,proto3" json:"state,omitempty"`
 	// The files of every object that was deleted or replaced before this log time are deleted. Release 0.4.0 leaves it 0.
 	GarbageWatermarkMs int64 `protobuf:"varint,30,opt,name=garbage_watermark_ms,json=garbageWatermarkMs,proto3" json:"garbage_watermark_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Release 0.4.0 omits it.
+	GarbageBacklog *GarbageBacklog `protobuf:"bytes,31,opt,name=garbage_backlog,json=garbageBacklog,proto3" json:"garbage_backlog,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -1242,6 +1253,103 @@ func (x *QueryResult) GetGarbageWatermarkMs() int64 {
 	return 0
 }
 
+func (x *QueryResult) GetGarbageBacklog() *GarbageBacklog {
+	if x != nil {
+		return x.GarbageBacklog
+	}
+	return nil
+}
+
+// GarbageBacklog describes the files of deleted and replaced objects, and of ended uploads, that the index has not deleted yet.
+// Its fields are log times, or 0 if there is no such file.
+type GarbageBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds of the due times in the garbage queue.
+	FirstDueTimeMs int64 `protobuf:"varint,1,opt,name=first_due_time_ms,json=firstDueTimeMs,proto3" json:"first_due_time_ms,omitempty"`
+	LastDueTimeMs  int64 `protobuf:"varint,2,opt,name=last_due_time_ms,json=lastDueTimeMs,proto3" json:"last_due_time_ms,omitempty"`
+	// Bounds of the times at which the retained parts of objects enter the queue.
+	FirstRetentionEndMs int64 `protobuf:"varint,3,opt,name=first_retention_end_ms,json=firstRetentionEndMs,proto3" json:"first_retention_end_ms,omitempty"`
+	LastRetentionEndMs  int64 `protobuf:"varint,4,opt,name=last_retention_end_ms,json=lastRetentionEndMs,proto3" json:"last_retention_end_ms,omitempty"`
+	// The creation of the oldest other upload whose parts have yet to enter the queue.
+	OldestEndedUploadMs int64 `protobuf:"varint,5,opt,name=oldest_ended_upload_ms,json=oldestEndedUploadMs,proto3" json:"oldest_ended_upload_ms,omitempty"`
+	// When all of these files are due, unless a hold or an outage delays that.
+	CompletionTimeMs int64 `protobuf:"varint,6,opt,name=completion_time_ms,json=completionTimeMs,proto3" json:"completion_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GarbageBacklog) Reset() {
+	*x = GarbageBacklog{}
+	mi := &file_internal_index_schema_queries_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageBacklog) ProtoMessage() {}
+
+func (x *GarbageBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_queries_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageBacklog.ProtoReflect.Descriptor instead.
+func (*GarbageBacklog) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_queries_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GarbageBacklog) GetFirstDueTimeMs() int64 {
+	if x != nil {
+		return x.FirstDueTimeMs
+	}
+	return 0
+}
+
+func (x *GarbageBacklog) GetLastDueTimeMs() int64 {
+	if x != nil {
+		return x.LastDueTimeMs
+	}
+	return 0
+}
+
+func (x *GarbageBacklog) GetFirstRetentionEndMs() int64 {
+	if x != nil {
+		return x.FirstRetentionEndMs
+	}
+	return 0
+}
+
+func (x *GarbageBacklog) GetLastRetentionEndMs() int64 {
+	if x != nil {
+		return x.LastRetentionEndMs
+	}
+	return 0
+}
+
+func (x *GarbageBacklog) GetOldestEndedUploadMs() int64 {
+	if x != nil {
+		return x.OldestEndedUploadMs
+	}
+	return 0
+}
+
+func (x *GarbageBacklog) GetCompletionTimeMs() int64 {
+	if x != nil {
+		return x.CompletionTimeMs
+	}
+	return 0
+}
+
 var File_internal_index_schema_queries_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_queries_proto_rawDesc = "" +
@@ -1309,13 +1417,14 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\">\n" +
 	"\x0eListAccessKeys\x12\x16\n" +
 	"\x06marker\x18\x01 \x01(\fR\x06marker\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\">\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"n\n" +
 	"\bGetState\x122\n" +
 	"\x15has_garbage_watermark\x18\n" +
-	" \x01(\bR\x13hasGarbageWatermark\"O\n" +
+	" \x01(\bR\x13hasGarbageWatermark\x12.\n" +
+	"\x13has_garbage_backlog\x18\v \x01(\bR\x11hasGarbageBacklog\"O\n" +
 	"\vNamedObject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xe7\x06\n" +
+	"\x06object\x18\x02 \x01(\v2\x14.smalti.index.ObjectR\x06object\"\xae\a\n" +
 	"\vQueryResult\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.smalti.index.StatusR\x06status\x124\n" +
 	"\bposition\x18< \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x1a\n" +
@@ -1338,7 +1447,15 @@ const file_internal_index_schema_queries_proto_rawDesc = "" +
 	"\vaccess_keys\x18\x10 \x03(\v2\x17.smalti.index.AccessKeyR\n" +
 	"accessKeys\x12)\n" +
 	"\x05state\x18\x11 \x01(\v2\x13.smalti.index.StateR\x05state\x120\n" +
-	"\x14garbage_watermark_ms\x18\x1e \x01(\x03R\x12garbageWatermarkMsB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"\x14garbage_watermark_ms\x18\x1e \x01(\x03R\x12garbageWatermarkMs\x12E\n" +
+	"\x0fgarbage_backlog\x18\x1f \x01(\v2\x1c.smalti.index.GarbageBacklogR\x0egarbageBacklog\"\xaf\x02\n" +
+	"\x0eGarbageBacklog\x12)\n" +
+	"\x11first_due_time_ms\x18\x01 \x01(\x03R\x0efirstDueTimeMs\x12'\n" +
+	"\x10last_due_time_ms\x18\x02 \x01(\x03R\rlastDueTimeMs\x123\n" +
+	"\x16first_retention_end_ms\x18\x03 \x01(\x03R\x13firstRetentionEndMs\x121\n" +
+	"\x15last_retention_end_ms\x18\x04 \x01(\x03R\x12lastRetentionEndMs\x123\n" +
+	"\x16oldest_ended_upload_ms\x18\x05 \x01(\x03R\x13oldestEndedUploadMs\x12,\n" +
+	"\x12completion_time_ms\x18\x06 \x01(\x03R\x10completionTimeMsB5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_queries_proto_rawDescOnce sync.Once
@@ -1352,7 +1469,7 @@ func file_internal_index_schema_queries_proto_rawDescGZIP() []byte {
 	return file_internal_index_schema_queries_proto_rawDescData
 }
 
-var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_index_schema_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_index_schema_queries_proto_goTypes = []any{
 	(*Query)(nil),               // 0: smalti.index.Query
 	(*GetObject)(nil),           // 1: smalti.index.GetObject
@@ -1370,21 +1487,22 @@ var file_internal_index_schema_queries_proto_goTypes = []any{
 	(*GetState)(nil),            // 13: smalti.index.GetState
 	(*NamedObject)(nil),         // 14: smalti.index.NamedObject
 	(*QueryResult)(nil),         // 15: smalti.index.QueryResult
-	(*Credential)(nil),          // 16: smalti.index.Credential
-	(*history.Position)(nil),    // 17: smalti.history.Position
-	(*UploadRef)(nil),           // 18: smalti.index.UploadRef
-	(*Object)(nil),              // 19: smalti.index.Object
-	(Status)(0),                 // 20: smalti.index.Status
-	(*Bucket)(nil),              // 21: smalti.index.Bucket
-	(*Upload)(nil),              // 22: smalti.index.Upload
-	(*Part)(nil),                // 23: smalti.index.Part
-	(*BucketConfig)(nil),        // 24: smalti.index.BucketConfig
-	(*AccessKey)(nil),           // 25: smalti.index.AccessKey
-	(*State)(nil),               // 26: smalti.index.State
+	(*GarbageBacklog)(nil),      // 16: smalti.index.GarbageBacklog
+	(*Credential)(nil),          // 17: smalti.index.Credential
+	(*history.Position)(nil),    // 18: smalti.history.Position
+	(*UploadRef)(nil),           // 19: smalti.index.UploadRef
+	(*Object)(nil),              // 20: smalti.index.Object
+	(Status)(0),                 // 21: smalti.index.Status
+	(*Bucket)(nil),              // 22: smalti.index.Bucket
+	(*Upload)(nil),              // 23: smalti.index.Upload
+	(*Part)(nil),                // 24: smalti.index.Part
+	(*BucketConfig)(nil),        // 25: smalti.index.BucketConfig
+	(*AccessKey)(nil),           // 26: smalti.index.AccessKey
+	(*State)(nil),               // 27: smalti.index.State
 }
 var file_internal_index_schema_queries_proto_depIdxs = []int32{
-	16, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
-	17, // 1: smalti.index.Query.witnessed_position:type_name -> smalti.history.Position
+	17, // 0: smalti.index.Query.credential:type_name -> smalti.index.Credential
+	18, // 1: smalti.index.Query.witnessed_position:type_name -> smalti.history.Position
 	1,  // 2: smalti.index.Query.get_object:type_name -> smalti.index.GetObject
 	4,  // 3: smalti.index.Query.list_objects:type_name -> smalti.index.ListObjects
 	5,  // 4: smalti.index.Query.list_uploads:type_name -> smalti.index.ListUploads
@@ -1399,26 +1517,27 @@ var file_internal_index_schema_queries_proto_depIdxs = []int32{
 	8,  // 13: smalti.index.Query.list_finished_uploads:type_name -> smalti.index.ListFinishedUploads
 	3,  // 14: smalti.index.ListObjects.range:type_name -> smalti.index.NameRange
 	3,  // 15: smalti.index.ListUploads.range:type_name -> smalti.index.NameRange
-	18, // 16: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
-	18, // 17: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
-	19, // 18: smalti.index.NamedObject.object:type_name -> smalti.index.Object
-	20, // 19: smalti.index.QueryResult.status:type_name -> smalti.index.Status
-	17, // 20: smalti.index.QueryResult.position:type_name -> smalti.history.Position
-	21, // 21: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
-	19, // 22: smalti.index.QueryResult.object:type_name -> smalti.index.Object
+	19, // 16: smalti.index.ListParts.upload:type_name -> smalti.index.UploadRef
+	19, // 17: smalti.index.LocateParts.upload:type_name -> smalti.index.UploadRef
+	20, // 18: smalti.index.NamedObject.object:type_name -> smalti.index.Object
+	21, // 19: smalti.index.QueryResult.status:type_name -> smalti.index.Status
+	18, // 20: smalti.index.QueryResult.position:type_name -> smalti.history.Position
+	22, // 21: smalti.index.QueryResult.bucket:type_name -> smalti.index.Bucket
+	20, // 22: smalti.index.QueryResult.object:type_name -> smalti.index.Object
 	14, // 23: smalti.index.QueryResult.objects:type_name -> smalti.index.NamedObject
-	22, // 24: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
-	22, // 25: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
-	23, // 26: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
-	24, // 27: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
-	21, // 28: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
-	25, // 29: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
-	26, // 30: smalti.index.QueryResult.state:type_name -> smalti.index.State
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 24: smalti.index.QueryResult.uploads:type_name -> smalti.index.Upload
+	23, // 25: smalti.index.QueryResult.upload:type_name -> smalti.index.Upload
+	24, // 26: smalti.index.QueryResult.parts:type_name -> smalti.index.Part
+	25, // 27: smalti.index.QueryResult.bucket_config:type_name -> smalti.index.BucketConfig
+	22, // 28: smalti.index.QueryResult.buckets:type_name -> smalti.index.Bucket
+	26, // 29: smalti.index.QueryResult.access_keys:type_name -> smalti.index.AccessKey
+	27, // 30: smalti.index.QueryResult.state:type_name -> smalti.index.State
+	16, // 31: smalti.index.QueryResult.garbage_backlog:type_name -> smalti.index.GarbageBacklog
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_queries_proto_init() }
@@ -1448,7 +1567,7 @@ func file_internal_index_schema_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_queries_proto_rawDesc), len(file_internal_index_schema_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

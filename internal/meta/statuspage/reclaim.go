@@ -23,6 +23,13 @@ func (o *Overview) assessReclaim() Verdict {
 	if !o.IsCurrent { // The node may have a disk's report, and lack an earlier one of the disk that has copied its shard.
 		status.ErasedBeforeUnixMilli = 0
 	}
+	diskTimeMs := status.ErasedBeforeUnixMilli
+	if diskTimeMs != 0 && len(o.Index) > 0 {
+		status.ErasedBeforeUnixMilli = findErasedObjectsTime(o.Index, diskTimeMs)
+	}
+	if status.ErasedBeforeUnixMilli != 0 {
+		status.OldestAgeMilliseconds += diskTimeMs - status.ErasedBeforeUnixMilli
+	}
 	verdict, age := Verdict{Level: LevelOK}, formatMilliseconds(status.OldestAgeMilliseconds)
 	var parts []string
 	if status.OverdueDiskCount > 0 && o.IsCurrent {
@@ -31,7 +38,7 @@ func (o *Overview) assessReclaim() Verdict {
 	}
 	if status.ErasedBeforeUnixMilli != 0 {
 		parts = append(parts, "erased up to "+time.UnixMilli(status.ErasedBeforeUnixMilli).UTC().Format(timeFormat), "the oldest that may remain is "+age+" old")
-	} else if parts = append(parts, describeUnknownErasure(status)); verdict.Level == LevelOK {
+	} else if parts = append(parts, describeUnknownErasure(status, diskTimeMs)); verdict.Level == LevelOK {
 		verdict.Level = LevelUnknown
 	}
 	parts = append(parts, "deadline "+formatMilliseconds(status.DeadlineMilliseconds))
@@ -48,8 +55,23 @@ func (o *Overview) assessReclaim() Verdict {
 	return verdict
 }
 
-func describeUnknownErasure(status *protocol.ReclaimStatus) string {
+// findErasedObjectsTime returns the time before which the S3 deletes and the ends of uploads are erased, given that of the deletes
+// of files. It is 0 without evidence.
+func findErasedObjectsTime(nodes []IndexNode, diskTimeMs int64) (timeMs int64) {
+	for _, node := range nodes {
+		for _, watermark := range node.status.GetGarbageWatermarks() {
+			if watermark.CollectedBeforeMs <= diskTimeMs {
+				timeMs = max(timeMs, watermark.EndedBeforeMs)
+			}
+		}
+	}
+	return min(timeMs, diskTimeMs)
+}
+
+func describeUnknownErasure(status *protocol.ReclaimStatus, diskTimeMs int64) string {
 	switch {
+	case diskTimeMs != 0:
+		return "unknown for the name index"
 	case status.UnknownDiskCount > status.AbsentDiskCount:
 		return "unknown on " + countDisks(status.UnknownDiskCount)
 	case status.AbsentDiskCount > 0:
