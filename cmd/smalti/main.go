@@ -83,7 +83,7 @@ func newParser(ctx context.Context) *kong.Kong {
 }
 
 // flagsWithEmptyValues may be empty, because that widens no selection, and changes neither privacy nor expiry.
-var flagsWithEmptyValues = []string{"name", "content-type", "description", "absent", "unused", "keep-volumes", "restore-point"}
+var flagsWithEmptyValues = []string{"name", "content-type", "description", "absent", "unused", "keep-volumes", "restore-point", "delete-orphans"}
 
 func parseArguments(parser *kong.Kong, arguments []string) (*kong.Context, error) {
 	command, err := parser.Parse(arguments)
