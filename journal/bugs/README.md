@@ -268,6 +268,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 
 ## Found before release 0.4.1
 
+- [The client did not delete an abandoned id whose read got 503](abandoned-id-waited-for-its-read.md)
 - [With an `assign` token, an abandoned private file was never deleted](abandoned-private-file-stays.md)
 - [An admin command with several steps could refuse its own effect](admin-command-refused-its-own-steps.md)
 - [The index's archiver trusted a file that it had seen](archiver-trusts-seen-files.md)
@@ -293,17 +294,23 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A clock skew of 4 minutes failed uploads before their expiry](clock-skew-fails-uploads.md)
 - [A clock step on most index nodes expired objects early](clock-step-expires-objects.md)
 - [A clock step on all hosts expired objects early, and its correction froze modification times](clock-step-on-all-hosts-expires-objects.md)
+- [A volume with two replicas on one server had no outage reads](colocated-replicas-end-outage-reads.md)
+- [`Done.` and `erased up to` passed S3 deletes whose content was on the disks](compact-ignores-deleted-objects.md)
 - [`admin compact` printed `Done.` while a disk had a deleted file, or never exited](compact-overlooks-content.md)
 - [A rebuild with every disk kept its unknown volumes](complete-rebuild-keeps-unknown-volumes.md)
 - [A limited token probed another collection's private file](conditional-delete-probes-private-file.md)
 - [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
+- [`cors-origins` accepted values that no browser sends](cors-origin-matched-no-browser.md)
 - [One damaged object of the index stopped the whole restore](damaged-index-blocks-restore.md)
 - [`--deleted-since` changed expiries and versions](deleted-since-changes-files.md)
+- [`--deleted-since` saved no damaged S3 object](deleted-since-skips-damaged-objects.md)
+- [Nodes and commands exceeded their limit on descriptors](descriptors-exceeded-their-limit.md)
 - [A refused copy of a disk removed the original's journal on flash](disk-copy-removes-external-journal.md)
 - [After a migration and a rebuild, the ids of a dropped volume got 503 instead of 404](drop-erased-before-the-finalize.md)
 - [An earlier declaration of loss keeps files at 503 after a rebuild with every server](earlier-declaration-defeats-second-rebuild.md)
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
 - [A node of an earlier restore halted the index](earlier-restore-halts-index.md)
+- [An empty flag was taken for an omitted one](empty-flag-published-files.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
 - [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
 - [Some encodings failed at every attempt](encodings-that-never-end.md)
@@ -318,6 +325,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [After an index restore on full disks, deletes freed nothing](full-disks-keep-index-garbage.md)
 - [Full disks or a low max-file-size stopped the index's archive](full-disks-stop-index-archive.md)
 - [A gateway let caches keep expiring files](gateway-inherits-cache-age.md)
+- [A gateway with an ended token stayed ready, or refused public reads](gateway-with-an-ended-token.md)
 - [The importer kept an outdated expiry, or none](import-keeps-outdated-expiry.md)
 - [The importer misread the shards of current SeaweedFS releases](import-misreads-contiguous-shards.md)
 - [The importer refused the chunked files of a private collection](import-refuses-private-chunks.md)
@@ -329,6 +337,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The index's repair commands erased without evidence](index-erases-without-evidence.md)
 - [An index node exited at an unreadable sector, or on a full disk](index-exits-at-disk-errors.md)
 - [An outage of the index ended a backup's hold](index-outage-ends-hold.md)
+- [An index restore left the load of a backup unfinished](index-restore-undoes-end-of-load.md)
 - [A rollback of the index by its last seconds was undetected](index-rollback-of-last-seconds.md)
 - [One wrong clock and two stopped nodes froze or advanced the index's time](index-time-follows-stale-reports.md)
 - [A write at the end of an index outage was backdated](index-write-is-backdated.md)
@@ -343,38 +352,48 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A maintenance blocked `ok-to-stop` during a conversion](maintenance-blocks-ok-to-stop.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
 - [A new volume gets a replica on a fenced disk](new-volume-on-fenced-disk.md)
+- [`restore-points --newest` printed a point before a lost file](newest-restore-point-ignores-gap.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
+- [`ok-to-stop` accepted the only metadata or index node that a server or gateway reached](ok-to-stop-ignores-client-links.md)
 - [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
+- [`ok-to-stop` took working links to hundreds of servers for cut ones](ok-to-stop-reports-working-links.md)
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
 - [One process confirms a setting for two servers](one-process-counts-as-two-servers.md)
 - [The simulation reports an orphan after a waiver (open in the check)](orphan-after-waiver-in-simulation.md)
 - [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
 - [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
+- [An outdated metadata node ended a gateway's outage reads](outdated-metadata-node-ends-outage-reads.md)
 - [An import pass after a restore deleted 16.7 million keys in each volume](pass-after-restore-deleted-unused-keys.md)
 - [Release 0.3.0 ignored a pause of encoding](pause-of-encoding-is-ignored.md)
 - [A paused gateway took its prefetched ids for new](paused-gateway-uses-old-ids.md)
 - [A presigned copy emptied its target](presigned-copy-empties-target.md)
+- [A gateway could not resume a private download after its token's expiry](private-download-outlasted-its-token.md)
 - [A PUT during a restore replaced saved content](put-during-restore.md)
 - [An assign with `rack` used a rack in maintenance](rack-assign-ignores-maintenance.md)
+- [A rebuild fenced a disk that it had read](rebuild-fences-its-source.md)
 - [A rebuild forgot the removed disks](rebuild-forgets-removed-disks.md)
 - [A rebuild from replaced servers serves deleted files](rebuild-from-replaced-servers.md)
 - [A rebuild without one server leaves the last uploads undecided](rebuild-leaves-files-undecided.md)
 - [A rebuild could lose an acknowledged reservation of volume ids](rebuild-loses-reservation.md)
 - [A rebuild put one server in two moves of a volume](rebuild-puts-one-server-in-two-moves.md)
 - [An imported file with a recorded delete was reported as erased](recorded-delete-keeps-imported-file.md)
+- [Redirects led to a server that was cut off from its peers](redirects-led-to-a-cut-off-server.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
 - [Unused reservations made empty disks answer 507](reservations-cause-507.md)
 - [A volume server exits after a rebuild](restart-after-rebuild-exits.md)
 - [A restart forgot that a shard was corrupt](restart-forgets-corrupt-shard.md)
 - [Restarted index nodes took the time of two wrong clocks](restarted-index-takes-wrong-clocks.md)
+- [One wrong clock changed lifetimes at a restarted metadata node](restarted-node-forgets-agreed-time.md)
 - [A restore cut the names that release 0.1.0 had stored](restore-cut-windows-paths.md)
+- [A restore served the deleted files of a dropped volume](restore-revives-dropped-volume.md)
 - [A restore brought deleted imported files back](restore-revives-imported-files.md)
 - [A restore revived revoked S3 access keys](restore-revives-revoked-access-keys.md)
 - [A restore revived revoked read keys and public buckets](restore-revives-revoked-read-access.md)
 - [A restore took the state of an import volume that the source had lost](restore-took-lost-import-state.md)
 - [A repeated admin command refused the effect of its own steps](resumed-admin-command-is-refused.md)
 - [A replica that is repaired after the seal is never recorded as verified](retained-marks-test-fails-rarely.md)
+- [A retry turned an applied write into 401](retry-turned-applied-write-into-401.md)
 - [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
 - [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
 - [An idle gateway applied replaced CORS rules](s3-expired-cors-rules.md)
@@ -390,13 +409,17 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
 - [The simulated operator deletes files instead of declaring a loss](simulated-deletes-delay-remedies.md)
+- [The simulation renews the tus upload whose expiry it awaits](simulated-head-renews-tus-upload.md)
 - [Three seeds failed through the simulation itself](simulation-seeds-of-0.4.1.md)
 - [Two simultaneous commits damaged a backup in a store without `If-None-Match`](simultaneous-commits-damage-backup.md)
 - [The loss of one of two zones stopped all uploads](single-rack-zone-takes-no-uploads.md)
+- [Skipped volume ids stay unknown although every disk has returned](skipped-ids-wait-for-erasure.md)
 - [A skipped map left an imported volume at 503](skipped-import-map.md)
 - [A long file was never restored over a slow link](slow-link-blocks-restore.md)
 - [A slow clock lowered the stated time of a file](slow-server-lowers-stated-time.md)
 - [A sparse copy of a disk hid all later garbage](sparse-copy-hides-garbage.md)
+- [One new bucket removed the objects of a replaced index from a restore](start-empty-drops-objects-from-restore.md)
+- [`smalti stat` failed during outage reads](stat-fails-during-outage-reads.md)
 - [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
 - [Two runbooks left a failing index and a healthy status](status-hides-failing-index.md)
 - [The status page contradicted the command and itself](status-page-contradictions.md)
@@ -416,6 +439,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
 - [Upgraded gateways starved one of 0.4.0](upgraded-gateways-starve-old-gateway.md)
 - [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
+- [Uploads that waited for space failed those of other collections](uploads-without-space-filled-the-gateway.md)
 - [S3 PUTs that waited in an outage failed deletes](waiting-s3-puts-failed-deletes.md)
 - [A waiver discarded an import's map although its stripe was intact](waiver-discarded-map-in-stripe.md)
 - [A waiver made the forwarded files of a private collection public](waiver-publishes-private-imported-files.md)
