@@ -293,7 +293,7 @@ func (a *archiver) readCommands(ctx context.Context, firstSequence uint64, maxBy
 	records, err := a.replica.journal.Read(&a.cursor, firstSequence, int64(maxBytes))
 	if needsCheckpoint(err) {
 		for _, source := range node.listPeers(ctx) {
-			if fetched, _, fetchErr := node.readPeerJournal(ctx, source.client, firstSequence); fetchErr == nil {
+			if fetched, _, fetchErr := node.readPeerJournal(ctx, source, firstSequence); fetchErr == nil {
 				return fetched, nil
 			}
 		}

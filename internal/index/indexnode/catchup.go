@@ -34,11 +34,18 @@ func (c Config) newRequester() *indexrpc.Requester {
 	return &indexrpc.Requester{ClusterId: c.formatIndexID(), NodeIndex: uint32(c.NodeIndex)}
 }
 
+// newRequesterFor makes a read fail if another bootstrap has taken the address of source since its status.
+func (c Config) newRequesterFor(source peer) *indexrpc.Requester {
+	requester := c.newRequester()
+	requester.SourceIncarnation = source.status.Incarnation
+	return requester
+}
+
 // retryWithPeers calls attempt with the reachable peers until its result is not errPeerFailed.
 func (n *Node) retryWithPeers(ctx context.Context, attempt func([]peer) error) error {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
-		err := fmt.Errorf("%w: no other index node is running", errPeerFailed)
+		err := fmt.Errorf("%w: no other index node of this bootstrap is running", errPeerFailed)
 		if peers := n.listPeers(ctx); len(peers) > 0 {
 			err = attempt(peers)
 		}
@@ -70,7 +77,7 @@ func (r *replica) fetchJournal(ctx context.Context, targetSequence uint64) error
 		_, initialSequence := r.journal.GetRange()
 		trimmedCount := 0
 		for _, source := range peers {
-			if err = r.fetchJournalFrom(ctx, source.client, targetSequence); !errors.Is(err, errPeerFailed) {
+			if err = r.fetchJournalFrom(ctx, source, targetSequence); !errors.Is(err, errPeerFailed) {
 				return err
 			}
 			if rpc.CodeOf(err) == rpc.Gone {
@@ -86,7 +93,7 @@ func (r *replica) fetchJournal(ctx context.Context, targetSequence uint64) error
 	})
 }
 
-func (r *replica) fetchJournalFrom(ctx context.Context, source *rpc.Client, targetSequence uint64) error {
+func (r *replica) fetchJournalFrom(ctx context.Context, source peer, targetSequence uint64) error {
 	for unsyncedBytes := int64(0); ; {
 		_, lastSequence := r.journal.GetRange()
 		if lastSequence >= targetSequence {
@@ -114,16 +121,17 @@ func (r *replica) fetchJournalFrom(ctx context.Context, source *rpc.Client, targ
 }
 
 // readPeerJournal returns at least one command from firstSequence on and their encoded size, or errPeerFailed.
-func (n *Node) readPeerJournal(ctx context.Context, source *rpc.Client, firstSequence uint64) (_ []journal.Record, size int, _ error) {
+func (n *Node) readPeerJournal(ctx context.Context, source peer, firstSequence uint64) (_ []journal.Record, size int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, journalPageTimeout)
 	defer cancel()
-	response, err := indexrpc.ReadJournal.Call(ctx, source, &indexrpc.ReadJournalRequest{Requester: n.config.newRequester(), FirstSequence: firstSequence})
+	request := &indexrpc.ReadJournalRequest{Requester: n.config.newRequesterFor(source), FirstSequence: firstSequence}
+	response, err := indexrpc.ReadJournal.Call(ctx, source.client, request)
 	if err != nil {
-		return nil, 0, fmt.Errorf("%w: read the journal of %s: %w", errPeerFailed, source.Address(), err)
+		return nil, 0, fmt.Errorf("%w: read the journal of %s: %w", errPeerFailed, source.client.Address(), err)
 	}
 	records, size := journal.DecodeRecords(response.Records, firstSequence)
 	if len(records) == 0 {
-		return nil, 0, fmt.Errorf("%w: %s sent no valid command %d", errPeerFailed, source.Address(), firstSequence)
+		return nil, 0, fmt.Errorf("%w: %s sent no valid command %d", errPeerFailed, source.client.Address(), firstSequence)
 	}
 	return records, size, nil
 }
@@ -138,7 +146,7 @@ func (n *Node) copyCheckpoint(ctx context.Context, generation int) error {
 				return err
 			}
 			start := time.Now()
-			err = n.config.createState(generation, func(store *pebblestore.Store) error { return n.loadCheckpoint(ctx, source.client, store) })
+			err = n.config.createState(generation, func(store *pebblestore.Store) error { return n.loadCheckpoint(ctx, source, store) })
 			if err == nil {
 				n.copiedCheckpointCount.Add(1)
 				n.config.Logger.Info("copied a checkpoint of the index", "peer", source.client.Address(), "duration", time.Since(start))
@@ -151,7 +159,7 @@ func (n *Node) copyCheckpoint(ctx context.Context, generation int) error {
 	})
 }
 
-func (n *Node) loadCheckpoint(ctx context.Context, source *rpc.Client, store *pebblestore.Store) error {
+func (n *Node) loadCheckpoint(ctx context.Context, source peer, store *pebblestore.Store) error {
 	pages := make(chan []byte, maxQueuedPages)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -163,11 +171,11 @@ func (n *Node) loadCheckpoint(ctx context.Context, source *rpc.Client, store *pe
 	})
 	group.Go(func() error {
 		defer close(pages)
-		for request := (&indexrpc.ReadCheckpointRequest{Requester: n.config.newRequester()}); ; {
+		for request := (&indexrpc.ReadCheckpointRequest{Requester: n.config.newRequesterFor(source)}); ; {
 			start := time.Now()
-			response, err := fetchPage(ctx, source, request)
+			response, err := fetchPage(ctx, source.client, request)
 			if err != nil {
-				return fmt.Errorf("%w: read the checkpoint of %s: %w", errPeerFailed, source.Address(), err)
+				return fmt.Errorf("%w: read the checkpoint of %s: %w", errPeerFailed, source.client.Address(), err)
 			}
 			select {
 			case pages <- response.Page:

@@ -129,7 +129,7 @@ func (c Config) newLogConfig(server *rpc.Server) replog.Config {
 		RPC:          server,
 		Peers:        c.Peers,
 		Logger:       c.Logger,
-		// Two restores of one point have the same ClusterID.
-		SeparatesIncarnations: c.RestorePoint != archive.Point{},
+		// An index that starts empty has the ClusterID of the first one, and two restores of one point share theirs.
+		SeparatesIncarnations: true,
 	}
 }

@@ -43,6 +43,12 @@ type replica struct {
 	historyProblem atomic.Pointer[error]
 }
 
+// isFirstBootstrap is false after a restore or an empty start, which leave a waiver.
+func (c Config) isFirstBootstrap() bool {
+	waiver, err := c.readWaiver()
+	return err == nil && waiver == nil
+}
+
 func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 	opened, err := n.config.openState(generation)
 	if err != nil {
@@ -67,7 +73,9 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 	group.Go(func() error { return r.expireCheckpoints(ctx) })
 	group.Go(func() (err error) {
 		server := n.newServer()
-		if r.log, err = replog.Open(n.config.newLogConfig(server), &machine{ctx: ctx, replica: r}); err != nil {
+		logConfig := n.config.newLogConfig(server)
+		logConfig.IsFirstBootstrap = n.config.isFirstBootstrap()
+		if r.log, err = replog.Open(logConfig, &machine{ctx: ctx, replica: r}); err != nil {
 			return err
 		}
 		n.lastLog.Store(r.log)

@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -37,6 +38,7 @@ func (n *Node) GetStatus() *indexrpc.NodeStatus {
 		return status
 	}
 	logStatus := r.log.Status()
+	status.Incarnation = new(r.log.GetIncarnation())
 	switch {
 	case !logStatus.Voting || !logStatus.Intact:
 		status.Phase = indexrpc.NodeStatus_JOINING
@@ -100,7 +102,10 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway or the archive has seen commands that its log lacks; "+
 			"start it on an empty directory or, if no majority is ready, restore the index (docs/name-index.md)")
 	}
-	if status := r.log.Status(); status.Problem != "" || !status.Voting {
+	if status := r.log.Status(); status.Problem == replog.ProblemNoRecoverySource {
+		return rpc.Errorf(rpc.Unavailable, "this index node's disk is empty, corrupt or outdated, and it reaches no majority to recover from; "+
+			"start the other nodes or, if no majority of their disks is intact, %s", restoreAdvice)
+	} else if status.Problem != "" || !status.Voting {
 		return rpc.Errorf(rpc.Unavailable, "%s", cmp.Or(status.Problem, `the node does not vote yet: it recovers from a majority of its peers, or lacks "smalti bootstrap" in a new index`))
 	}
 	if err := n.clockProblem.Load(); err != nil {
@@ -125,7 +130,23 @@ type peer struct {
 	status *indexrpc.NodeStatus
 }
 
-// listPeers returns the other nodes that answer and are intact, the most advanced first.
+// removeForeignPeers keeps the peers with the incarnation of replog.SelectIncarnation, and those of release 0.4.0.
+func (n *Node) removeForeignPeers(peers []peer) []peer {
+	var own uint64
+	if log := n.lastLog.Load(); log != nil {
+		own = log.GetIncarnation()
+	} else {
+		own = replog.ReadIncarnation(n.config.newLogConfig(nil))
+	}
+	announced := make([]*uint64, len(peers))
+	for index, p := range peers {
+		announced[index] = p.status.Incarnation
+	}
+	selected := replog.SelectIncarnation(own, announced, len(n.config.Addresses))
+	return slices.DeleteFunc(peers, func(p peer) bool { return p.status.Incarnation != nil && *p.status.Incarnation != selected })
+}
+
+// listPeers returns the other nodes of this node's bootstrap that answer and are intact, the most advanced first.
 func (n *Node) listPeers(ctx context.Context) []peer {
 	addresses := n.listAddresses()
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
@@ -146,6 +167,7 @@ func (n *Node) listPeers(ctx context.Context) []peer {
 	}
 	calls.Wait()
 	peers = slices.DeleteFunc(peers, func(p peer) bool { return p.status == nil })
+	peers = n.removeForeignPeers(peers)
 	slices.SortStableFunc(peers, func(a, b peer) int { return cmp.Compare(b.status.AppliedSequence, a.status.AppliedSequence) })
 	return peers
 }

@@ -34,6 +34,9 @@ func (r *replica) lockTransfer(requester *indexrpc.Requester) (*transfer, error)
 		return nil, rpc.Errorf(rpc.InvalidArgument, "requester is node %d of cluster %q, expected one of the %d nodes of %q",
 			requester.GetNodeIndex(), requester.GetClusterId(), len(r.node.config.Addresses), expectedID)
 	}
+	if own := r.log.GetIncarnation(); requester.SourceIncarnation != nil && *requester.SourceIncarnation != own {
+		return nil, rpc.Errorf(rpc.Conflict, "this node has incarnation %x, and the requester expects %x", own, *requester.SourceIncarnation)
+	}
 	t := &r.transfers[requester.GetNodeIndex()]
 	if !t.mutex.TryLock() {
 		return nil, rpc.Errorf(rpc.Unavailable, "another read of node %d is in progress", requester.GetNodeIndex())

@@ -172,8 +172,10 @@ type NodeStatus struct {
 	IsLoading bool `protobuf:"varint,100,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Oldest first. Only a readiness check sets them.
 	GarbageWatermarks []*GarbageWatermark `protobuf:"bytes,101,rep,name=garbage_watermarks,json=garbageWatermarks,proto3" json:"garbage_watermarks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Identifies the bootstrap that the node belongs to. It is 0 until the node has one, and absent in release 0.4.0.
+	Incarnation   *uint64 `protobuf:"fixed64,110,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -367,6 +369,13 @@ func (x *NodeStatus) GetGarbageWatermarks() []*GarbageWatermark {
 	return nil
 }
 
+func (x *NodeStatus) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
+}
+
 // GarbageWatermark says that the files of every object or upload that was deleted, replaced or ended before ended_before_ms
 // were deleted before collected_before_ms. Both are Unix times. The latter is 0 if the index had owned no file.
 type GarbageWatermark struct {
@@ -529,11 +538,13 @@ func (x *DigestSample) GetDigest() uint64 {
 
 // Requester identifies the node that catches up.
 type Requester struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeIndex     uint32                 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeIndex uint32                 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	// If present, the read fails unless the source still has this NodeStatus.incarnation.
+	SourceIncarnation *uint64 `protobuf:"fixed64,3,opt,name=source_incarnation,json=sourceIncarnation,proto3,oneof" json:"source_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Requester) Reset() {
@@ -576,6 +587,13 @@ func (x *Requester) GetClusterId() string {
 func (x *Requester) GetNodeIndex() uint32 {
 	if x != nil {
 		return x.NodeIndex
+	}
+	return 0
+}
+
+func (x *Requester) GetSourceIncarnation() uint64 {
+	if x != nil && x.SourceIncarnation != nil {
+		return *x.SourceIncarnation
 	}
 	return 0
 }
@@ -1056,7 +1074,7 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xd7\b\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\x8e\t\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1085,14 +1103,16 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x19undecryptable_access_keys\x18[ \x03(\tR\x17undecryptableAccessKeys\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18d \x01(\bR\tisLoading\x12P\n" +
-	"\x12garbage_watermarks\x18e \x03(\v2!.smalti.indexrpc.GarbageWatermarkR\x11garbageWatermarks\"W\n" +
+	"\x12garbage_watermarks\x18e \x03(\v2!.smalti.indexrpc.GarbageWatermarkR\x11garbageWatermarks\x12%\n" +
+	"\vincarnation\x18n \x01(\x06H\x00R\vincarnation\x88\x01\x01\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aJOINING\x10\x02\x12\v\n" +
 	"\aLAGGING\x10\x03\x12\v\n" +
 	"\aSERVING\x10\x04\x12\f\n" +
-	"\bISOLATED\x10\x05\"j\n" +
+	"\bISOLATED\x10\x05B\x0e\n" +
+	"\f_incarnation\"j\n" +
 	"\x10GarbageWatermark\x12&\n" +
 	"\x0fended_before_ms\x18\x01 \x01(\x03R\rendedBeforeMs\x12.\n" +
 	"\x13collected_before_ms\x18\x02 \x01(\x03R\x11collectedBeforeMs\"c\n" +
@@ -1101,12 +1121,14 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x0esuccess_age_ms\x18\x02 \x01(\x03R\fsuccessAgeMs\"B\n" +
 	"\fDigestSample\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"I\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x94\x01\n" +
 	"\tRequester\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\x02 \x01(\rR\tnodeIndex\"u\n" +
+	"node_index\x18\x02 \x01(\rR\tnodeIndex\x122\n" +
+	"\x12source_incarnation\x18\x03 \x01(\x06H\x00R\x11sourceIncarnation\x88\x01\x01B\x15\n" +
+	"\x13_source_incarnation\"u\n" +
 	"\x12ReadJournalRequest\x128\n" +
 	"\trequester\x18\x01 \x01(\v2\x1a.smalti.indexrpc.RequesterR\trequester\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\"/\n" +
@@ -1187,6 +1209,8 @@ func file_internal_index_indexrpc_indexrpc_proto_init() {
 	if File_internal_index_indexrpc_indexrpc_proto != nil {
 		return
 	}
+	file_internal_index_indexrpc_indexrpc_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_index_indexrpc_indexrpc_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

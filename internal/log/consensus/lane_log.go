@@ -116,3 +116,15 @@ func (l *laneLog) findGap(start Slot) Slot {
 	}
 	return start
 }
+
+// HasAcceptedBatch reports whether matches holds for a batch in the log.
+func (c *Core) HasAcceptedBatch(matches func(Slot, ProcessID) bool) bool {
+	for _, lane := range c.lanes {
+		for entry := range lane.log.scan(0) {
+			if entry.Batch != nil && matches(entry.First, entry.Batch.Origin) {
+				return true
+			}
+		}
+	}
+	return false
+}

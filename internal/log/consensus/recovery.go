@@ -22,6 +22,11 @@ type recoveryState struct {
 	targets   [MaxNodeCount]Slot // for each lane, the first slot not to be learned in step 3
 }
 
+// HasBootstrapDisk reports whether the disk is that of a founding node, and has never needed a recovery.
+func (c *Core) HasBootstrapDisk() bool {
+	return c.phase != PhaseRecovering && c.disks[c.self].Incarnation == 1
+}
+
 func (c *Core) enterPhase(phase Phase) {
 	c.phase, c.phaseSince = phase, c.now
 	c.recovery = recoveryState{}

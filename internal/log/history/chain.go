@@ -45,7 +45,7 @@ func (c *Chain) Append(slot uint64, lane int, process [16]byte) {
 	defer c.mutex.Unlock()
 	r := &c.record
 	r.Length++
-	r.Digest = xxh3.HashSeed(process[:], r.Digest+slot)
+	r.Digest = extendDigest(r.Digest, slot, process)
 	r.Incarnation = cmp.Or(r.Incarnation, r.Digest)
 	for len(r.Proposers) <= lane {
 		r.Proposers = append(r.Proposers, 0)
@@ -61,6 +61,20 @@ func (c *Chain) Append(slot uint64, lane int, process [16]byte) {
 		c.recent = append(c.recent, 0)
 	}
 	c.recent[(r.Length-c.recentStart)%recentDigestCount] = r.Digest
+}
+
+func extendDigest(digest, slot uint64, process [16]byte) uint64 {
+	return xxh3.HashSeed(process[:], digest+slot)
+}
+
+// ComputeIncarnation returns the incarnation of a chain whose first batch process proposed at slot.
+func ComputeIncarnation(slot uint64, process [16]byte) uint64 { return extendDigest(0, slot, process) }
+
+// GetIncarnation returns 0 for an empty chain.
+func (c *Chain) GetIncarnation() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.record.Incarnation
 }
 
 // GetPosition returns the end of the chain, or nil if it has no incarnation yet.

@@ -44,6 +44,8 @@ type Config struct {
 	// SeparatesIncarnations drops the messages of nodes from another bootstrap, and halts only those whose
 	// history is not confirmed. Otherwise both sides halt. It requires KeepsHistory.
 	SeparatesIncarnations bool
+	// IsFirstBootstrap says that no bootstrap precedes that of this directory. A founding node then adopts the incarnation of any peer.
+	IsFirstBootstrap bool
 
 	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
 	RPC     *rpc.Server
@@ -118,7 +120,7 @@ func Open(config Config, machine StateMachine) (*Log, error) {
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
 		return nil, err
 	}
-	l.transport = newTransport(config, nodeConfig, &l.inbox, l.node.History())
+	l.transport = newTransport(config, nodeConfig, &l.inbox, l.node)
 	l.publishStatus()
 	if config.Metrics != nil {
 		l.metrics.register(config.Metrics, l)

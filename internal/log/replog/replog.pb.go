@@ -225,8 +225,8 @@ type Sender struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// With Config.SeparatesIncarnations: that of the history, or 0 while the history is empty.
-	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// With Config.SeparatesIncarnations: that of the history, the one that the sender has adopted, or 0.
+	Incarnation   *uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,8 +276,8 @@ func (x *Sender) GetAddress() string {
 }
 
 func (x *Sender) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
 	}
 	return 0
 }
@@ -420,11 +420,12 @@ const file_internal_log_replog_replog_proto_rawDesc = "" +
 	"node_index\x18\x05 \x01(\rR\tnodeIndex\"m\n" +
 	"\x0fSegmentPreamble\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12%\n" +
-	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"y\n" +
+	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"\x8e\x01\n" +
 	"\x06Sender\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xf9\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\vincarnation\x18\x03 \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"\xf9\x03\n" +
 	"\x0fTransferMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.smalti.replog.TransferMessage.KindR\x04kind\x12\x19\n" +
 	"\blayer_id\x18\x02 \x01(\x06R\alayerId\x12\x16\n" +
@@ -486,6 +487,7 @@ func file_internal_log_replog_replog_proto_init() {
 	if File_internal_log_replog_replog_proto != nil {
 		return
 	}
+	file_internal_log_replog_replog_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -65,6 +65,10 @@ func (l *Log) publishStatus() {
 // maxWriteTime is the age of a write of the write-ahead log at which the disk counts as hung.
 const maxWriteTime = 3 * time.Second
 
+// ProblemNoRecoverySource is the Status.Problem of a node that has to recover its disk, and reaches no majority.
+const ProblemNoRecoverySource = "this metadata node's disk is empty, corrupt or outdated, and it reaches no majority to recover from; " +
+	"start the other nodes, or run smalti admin recover if no majority of their disks is intact"
+
 func (s *NodeStatus) describeProblem() string {
 	switch {
 	case s.HaltReason != nil:
@@ -72,8 +76,7 @@ func (s *NodeStatus) describeProblem() string {
 	case s.Consensus.WriteAge >= maxWriteTime:
 		return fmt.Sprintf("a write to this metadata node's disk has not returned for %v, so the node cannot vote; check or replace the disk", s.Consensus.WriteAge.Round(time.Second))
 	case s.Consensus.Phase == consensus.PhaseRecovering && s.countVoters() <= len(s.Consensus.Lanes)/2:
-		return "this metadata node's disk is empty, corrupt or outdated, and it reaches no majority to recover from; " +
-			"start the other nodes, or run smalti admin recover if no majority of their disks is intact"
+		return ProblemNoRecoverySource
 	}
 	return ""
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/internal/log/consensus"
-	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -59,21 +58,17 @@ type transport struct {
 	buffer     rpc.Bytes
 	headerSize int
 	sender     *Sender
-	// chain is nil without Config.SeparatesIncarnations.
-	chain    *history.Chain
-	warnings rate.Sometimes
+	// incarnation is nil without Config.SeparatesIncarnations.
+	incarnation *incarnationState
+	warnings    rate.Sometimes
 }
 
-var errForeignSender = errors.New("has the log of another bootstrap of the cluster")
-
-func newTransport(config Config, nodeConfig NodeConfig, inbox *inbox, chain *history.Chain) *transport {
+func newTransport(config Config, nodeConfig NodeConfig, inbox *inbox, node *Node) *transport {
 	t := &transport{config: nodeConfig, pool: config.Peers, inbox: inbox, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 	for _, address := range config.Addresses {
 		t.members = append(t.members, member{client: t.pool.Client(address)})
 	}
-	if config.SeparatesIncarnations {
-		t.chain = chain
-	}
+	t.incarnation = newIncarnationState(config, node)
 	t.sender = &Sender{Identity: nodeConfig.newIdentity(), Address: config.Addresses[config.NodeIndex]}
 	t.encodeHeader()
 	consensusProcedure.HandleInline(config.RPC, func(data *rpc.Bytes, _ rpc.Responder[rpc.Bytes]) { t.receive(*data, false) })
@@ -86,12 +81,15 @@ func (t *transport) encodeHeader() {
 	t.headerSize = len(t.buffer)
 }
 
-// updateIncarnation adds the incarnation to the header once the history has one. Peers are then identified again.
+// updateIncarnation puts the node's incarnation into the header, and stores it. After a change, peers are identified again.
 func (t *transport) updateIncarnation() {
-	if t.chain == nil || t.sender.Incarnation != 0 {
+	if t.incarnation == nil {
 		return
 	}
-	if t.sender.Incarnation = t.chain.GetPosition().GetIncarnation(); t.sender.Incarnation != 0 {
+	t.incarnation.followHistory()
+	own := t.incarnation.get()
+	if t.sender.Incarnation == nil || *t.sender.Incarnation != own {
+		t.sender.Incarnation = new(own)
 		t.encodeHeader()
 		for index := range t.members {
 			t.members[index].sender = nil
@@ -99,12 +97,8 @@ func (t *transport) updateIncarnation() {
 	}
 }
 
-// isIncarnationUnknown holds until the node has applied its write-ahead log. Until then, its messages could mislead the
-// nodes of another bootstrap, and theirs this node. The consensus repeats what is dropped.
-func (t *transport) isIncarnationUnknown(node *Node) bool { return t.chain != nil && !node.hasFlushed }
-
 func (d driver) Send(message *consensus.Message) {
-	if d.isIncarnationUnknown(d.node) {
+	if d.incarnation.isUnknown() { // The consensus repeats what is dropped.
 		return
 	}
 	d.updateIncarnation()
@@ -151,15 +145,15 @@ func decodeMessage(data []byte, isTransfer bool) (message receivedMessage, err e
 
 func (t *transport) deliverMessage(node *Node, message *receivedMessage, now time.Duration) {
 	t.inboxBytes.Add(-int64(message.size))
-	if err := t.dispatchMessage(node, message, now); err != nil {
+	// An empty node drops messages until it has heard a majority, which normally takes less than addressTimeout.
+	if err := t.dispatchMessage(node, message, now); err != nil && (!errors.Is(err, errUnadoptedSender) || now > addressTimeout) {
 		t.warnings.Do(func() { t.config.Logger.Warn("dropped a log message", "error", err) })
 	}
 }
 
 func (t *transport) dispatchMessage(node *Node, message *receivedMessage, now time.Duration) error {
 	t.updateIncarnation()
-	// An empty node cannot tell yet whether a halted peer is foreign.
-	if t.isIncarnationUnknown(node) || t.chain != nil && t.sender.Incarnation == 0 && message.transfer.GetIsHalted() {
+	if t.incarnation.isUnknown() {
 		return nil
 	}
 	peer, err := t.identifySender(message.sender, now)
@@ -194,10 +188,12 @@ func (t *transport) identifySender(encoded []byte, now time.Duration) (int, erro
 	if err := t.config.checkCluster(sender.Identity); err != nil {
 		return 0, fmt.Errorf("node at %q does not match this cluster: %w", sender.Address, err)
 	}
-	if own := t.sender.Incarnation; own != 0 && sender.Incarnation != 0 && sender.Incarnation != own {
-		return 0, fmt.Errorf("node at %q %w", sender.Address, errForeignSender)
-	}
 	index := int(sender.Identity.NodeIndex)
+	if t.incarnation != nil && index != t.config.NodeIndex {
+		if err := t.incarnation.checkPeer(index, sender.Incarnation); err != nil {
+			return 0, fmt.Errorf("node at %q %w", sender.Address, err)
+		}
+	}
 	member := &t.members[index]
 	if address := member.client.Address(); index == t.config.NodeIndex ||
 		sender.Address != address && member.sender != nil && now-member.lastContact < addressTimeout {
