@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // clockSimulation has five nodes with adjustable wall clocks.
@@ -191,6 +192,27 @@ func TestClockStepOnAllHostsExpiresNothingEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClockStepOnMostHostsLeavesExpiryAndWriteTimesRight(t *testing.T) {
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		s.setWitnessOffset(&s.offsets[0])
+		for _, h := range s.hosts {
+			h.restartOnDisk(h.disk)
+		}
+		s.requireRightWriteTimes()
+		s.createExpiringObject(80 * time.Second)
+		s.setOffsets(48*time.Hour, 0, 1, 2)
+		time.Sleep(10 * time.Second)
+		timeError := time.Until(s.measureWriteTime())
+		time.Sleep(time.Minute)
+		require.Len(t, s.client.listValues(t, s.bucketID, "expiring"), 1)
+		time.Sleep(time.Minute)
+		require.Empty(t, s.client.listValues(t, s.bucketID, "expiring"))
+		knownbug.ExpectFailure(t, "The index adopts a wrong time that most hosts share", `is not less than "1m0s"`, func(t require.TestingT) {
+			require.Less(t, timeError, time.Minute)
+		})
+	})
 }
 
 func TestRestartedNodesWithCloseWrongClocksLeaveTheLogTimeRight(t *testing.T) {

@@ -121,6 +121,23 @@ func failFiles(failedOperation vfs.Operation, pattern string, err error) vfs.Hoo
 	}
 }
 
+func TestNodeThatCrashesOnAFullDiskKeepsItsState(t *testing.T) {
+	for _, pattern := range []string{".journal", ".sst", "store/MANIFEST"} {
+		t.Run(filepath.Base(pattern), func(t *testing.T) {
+			runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
+				h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
+				h.disk.SetHook(failFiles(vfs.OperationWrite, pattern, syscall.ENOSPC))
+				waitUntil(t, "the log stops", func() bool { return !h.node.GetStatus().IsIntact })
+				time.Sleep(100 * time.Millisecond)
+				h.crashNode(vfs.KeepUnsynced)
+				h.startNode()
+				w.stopAndVerify()
+				require.Zero(t, h.node.GetStatus().CopiedCheckpointCount)
+			})
+		})
+	}
+}
+
 func TestNodeStopsAtAFailedSyncAndWaitsForSpace(t *testing.T) {
 	for _, pattern := range []string{".journal", ".sst", "store/MANIFEST"} {
 		for operation, expected := range map[vfs.Operation]error{vfs.OperationWrite: syscall.ENOSPC, vfs.OperationSync: syscall.EIO} {

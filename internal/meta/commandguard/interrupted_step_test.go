@@ -15,6 +15,11 @@ import (
 )
 
 func TestRepetitionAfterAnAppliedStepIsNotRefused(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { repeatInterruptedCommand(t, false) })
+	t.Run("after another command", func(t *testing.T) { repeatInterruptedCommand(t, true) })
+}
+
+func repeatInterruptedCommand(t *testing.T, sendsOtherCommand bool) {
 	c := metadatatest.New(t)
 	for next := c.ClusterVersion() + 1; next <= version.Cluster5; next++ {
 		c.Finalize()
@@ -37,13 +42,14 @@ func TestRepetitionAfterAnAppliedStepIsNotRefused(t *testing.T) {
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	require.True(t, c.Settings().RepairPaused)
 
-	_, err = s.serveOnce(t.Context(), &protocol.CommandGuard{Id: 2, BaseRevision: s.GetRevision()}, serve)
-	require.ErrorContains(t, err, "repair is already paused", "another command")
-
 	guard.IsRepetition = true
-	_, err = s.serveOnce(t.Context(), guard, serve)
-	require.Equal(t, rpc.Conflict, rpc.CodeOf(err), "the other command has raised the revision")
-	guard.BaseRevision = s.GetRevision()
+	if sendsOtherCommand {
+		_, err = s.serveOnce(t.Context(), &protocol.CommandGuard{Id: 2, BaseRevision: s.GetRevision()}, serve)
+		require.ErrorContains(t, err, "repair is already paused", "another command")
+		_, err = s.serveOnce(t.Context(), guard, serve)
+		require.Equal(t, rpc.Conflict, rpc.CodeOf(err), "the other command has raised the revision")
+		guard.BaseRevision = s.GetRevision()
+	}
 	_, err = s.serveOnce(t.Context(), guard, serve)
 	require.NoError(t, err)
 }

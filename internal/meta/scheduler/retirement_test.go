@@ -197,3 +197,13 @@ func TestStripeIsReclaimedIfOneOfItsFullDisksHasNoHeadroom(t *testing.T) {
 		require.Contains(t, actions, "BEGIN_STRIPE")
 	})
 }
+
+func TestStripeIsReclaimedAfterASecondRackJoins(t *testing.T) {
+	f := newStripeFixture(t, 7, 1)
+	f.convert(24 * time.Hour)
+	f.addRack("rack1", 5)
+	f.reportStripeGarbage()
+	f.now = f.now.Add(24 * time.Hour)
+	f.completeMoves()
+	require.Nil(t, f.Volume(f.volume).Stripe, "the stripe keeps its garbage")
+}
