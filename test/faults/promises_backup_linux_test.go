@@ -72,5 +72,5 @@ func (s *featureSchedule) restoreSite(target backupTarget) {
 		require.NoError(s.run.t, err, "%s", output)
 	}
 	cluster.Restart(nodes...)
-	s.run.t.Logf("%s", c.RunCommand(slices.Concat([]string{"restore"}, target, []string{"--accept-loss"})...))
+	s.run.t.Logf("%s", c.RunCommand(slices.Concat([]string{"restore"}, target, []string{"--accept-loss"}, s.load.ListRestoreFlags())...))
 }

@@ -143,12 +143,17 @@ func (l *Load) AuditContents() {
 	})
 }
 
+// ListRestoreFlags returns the flags with which smalti restore keeps the access of the load.
+func (l *Load) ListRestoreFlags() []string {
+	return []string{"--access-keys", l.accessKey.AccessKey, "--read-keys", privateCollection + "," + revokedCollection}
+}
+
 // AuditRestoredContents is for a cluster that was restored from a backup, which was taken right after AuditContents.
 func (l *Load) AuditRestoredContents() {
 	visitAll(l, l.prefixes.getAll(), (*scenario).requireObjects)
 	visitAll(l, l.files.getAll(), (*scenario).requireRead)
 	visitAll(l, l.credentials.getAll(), func(s *scenario, c *credential) Event {
-		if c.variant == "named token" { // A restore revokes them.
+		if c.variant != "read key" { // A restore omits named tokens, and the access keys that ListRestoreFlags does not name.
 			now := s.getTime()
 			s.events.add(Event{Kind: Revoke, Variant: c.variant, Subject: c.name, Start: now, End: now, Status: http.StatusOK})
 		}

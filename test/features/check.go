@@ -59,8 +59,9 @@ func CheckRecord(events []Event) *Report {
 	for _, group := range groupEvents(events, PutObject, GetObject, DeleteObject, ListObjects, CompleteUpload, AbortUpload) {
 		r.checkPrefix(group)
 	}
+	deletes := groupEvents(events, Delete)
 	for _, group := range groupEvents(events, PatchResumable, DescribeResumable, TerminateResumable) {
-		r.checkResumable(group)
+		r.checkResumable(group, deletes)
 	}
 	for _, group := range groupEvents(events, Revoke, Authenticate) {
 		r.checkCredential(group)

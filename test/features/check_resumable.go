@@ -2,13 +2,17 @@ package features
 
 import "net/http"
 
-// checkResumable checks the responses for one tus upload. The checks of files cover its content.
-func (r *Report) checkResumable(events []Event) {
+// checkResumable checks the responses for one tus upload. The checks of files cover its content. deletes has the deletes of each file id.
+func (r *Report) checkResumable(events []Event, deletes map[string][]Event) {
+	finished, _ := findEvent(events, func(e Event) bool { return e.FileID != "" })
 	for _, e := range events {
 		if e.Kind != TerminateResumable && e.isSuccess() {
 			r.checkOffset(events, e)
 		}
 		if e.Status != http.StatusNotFound {
+			continue
+		}
+		if _, mayBeDeleted := findEvent(deletes[finished.FileID], func(o Event) bool { return o.Start <= e.End }); mayBeDeleted {
 			continue
 		}
 		if _, mayBeTerminated := findEvent(events, func(o Event) bool {

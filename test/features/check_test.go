@@ -147,6 +147,7 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"tus offset decreases", WrongOffset, func(r namedRecord) { r["head"].Offset = 4 }},
 		{"tus offset exceeds the sent bytes", WrongOffset, func(r namedRecord) { r["head"].Offset = 6 }},
 		{"tus upload is lost", LostResumable, setStatus("head", 404)},
+		{"finished tus upload with a live file is lost", LostResumable, setStatus("last head", 404)},
 		{"tus upload has two ids", ChangedFileID, func(r namedRecord) { r["last head"].FileID = deletedID }},
 		{"finished tus upload has no id", ChangedFileID, func(r namedRecord) { r["last head"].FileID = "" }},
 		{"terminated tus upload returns", ReappearedUpload, func(r namedRecord) {
@@ -166,4 +167,10 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			require.Equal(t, []history.ViolationKind{test.expected}, report.ListViolations(), "%v", report)
 		})
 	}
+}
+
+func TestFinishedTusUploadMayGet404AfterTheDeleteOfItsFile(t *testing.T) {
+	record := newValidRecord()
+	record["last patch"].FileID, record["last head"].FileID, record["last head"].Status = deletedID, "", 404
+	require.Empty(t, record.check().ListViolations())
 }
