@@ -114,6 +114,8 @@ type Client struct {
 	class     assignClass
 	readToken string
 	isScan    bool
+	// hasNoRetryTimeout overrides config.RetryTimeout, which all views share.
+	hasNoRetryTimeout bool
 }
 
 // core is what a client and its views share.

@@ -82,8 +82,15 @@ func (c *Client) WithScanReads() *Client {
 // WithoutRetryTimeout is for the packages of this module. It returns a view whose reads repeat a failure only once.
 func (c *Client) WithoutRetryTimeout() *Client {
 	view := *c
-	view.config.RetryTimeout = 0
+	view.hasNoRetryTimeout = true
 	return &view
+}
+
+func (c *Client) getRetryTimeout() time.Duration {
+	if c.hasNoRetryTimeout {
+		return 0
+	}
+	return c.config.RetryTimeout
 }
 
 func (c *Client) withClass(class assignClass) *Client {
@@ -102,7 +109,9 @@ func (c *Client) withClass(class assignClass) *Client {
 		shared.assigns.initialize(shared)
 		cache.byClass[class] = shared.assigner
 	}
-	return &Client{core: c.core, assigner: cache.byClass[class], class: class, readToken: c.readToken, isScan: c.isScan}
+	view := *c
+	view.assigner, view.class = cache.byClass[class], class
+	return &view
 }
 
 // callAssign adds the class of the view to request.

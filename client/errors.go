@@ -175,7 +175,7 @@ func (c *Client) repeatAttempt(ctx context.Context, call *guardedCall, sends *se
 			congestedFailureCount++
 		}
 		if sends.renewsRetryTimeout() || deadline.IsZero() || isDueToLink {
-			deadline = time.Now().Add(c.config.RetryTimeout)
+			deadline = time.Now().Add(c.getRetryTimeout())
 		} else if time.Now().After(deadline) {
 			return err
 		}

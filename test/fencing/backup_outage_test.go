@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/capture"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
@@ -140,5 +141,53 @@ func TestBackupCompletesBesideAnUnavailableVolume(t *testing.T) {
 		manifest, err := backups.ReadLastManifest(c.t.Context())
 		require.NoError(c.t, err)
 		require.NotZero(c.t, manifest.FindVolume(availableVolume).GetLiveCount(), "the last manifest lacks the available file")
+	})
+}
+
+func TestBackupCommitsNoFirstCutoverWithUnavailableFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.startMigration()
+		config := capture.Config{Target: targettest.NewMemory(nil)}
+		c.requireBackup(config)
+		session, err := importclient.New(c.startClient()).Open(c.t.Context(), sourceWithPart, importclient.Options{Owner: "test"})
+		require.NoError(c.t, err)
+		c.saveInPass(session, 2, "the imported content")
+		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{Switch: true}))
+		require.NoError(c.t, session.Close())
+		c.replaceAllServers()
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "the backup is not complete")
+		require.Nil(c.t, manifest)
+	})
+}
+
+// saveWithCorruptFile saves fileCount files of at least sizeBytes in one volume, and corrupts the second in all replicas.
+func (c *cluster) saveWithCorruptFile(servers []*server, fileCount, sizeBytes int) {
+	ids := c.assignBatch(fileCount)
+	for _, id := range ids {
+		c.sendToAny(http.StatusCreated, http.MethodPut, id, "the content of <"+id+">"+strings.Repeat("x", sizeBytes))
+	}
+	c.sealImmediately(ids[0])
+	time.Sleep(5 * time.Second)
+	for _, s := range servers {
+		c.flipByte(s.mounts.ListDisks()[0], "the content of <"+ids[1]+">", 0)
+	}
+}
+
+func TestShortOutageAfterAnUnavailableFileCostsABackupNoOtherFile(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		const fileCount, sizeBytes = 30, 100 << 10
+		c.saveWithCorruptFile(servers, fileCount, sizeBytes)
+		manifests := make(chan *repository.Manifest, 1)
+		go func() {
+			manifest, _ := c.runBackup(capture.Config{Target: targettest.NewMemory(nil), MaxBytesPerSecond: sizeBytes / 2})
+			manifests <- manifest
+		}()
+		time.Sleep(2 * client.DefaultRetryTimeout)
+		require.Empty(c.t, manifests)
+		stopped, disks := c.powerOffAll()
+		time.Sleep(client.DefaultRetryTimeout / 2)
+		c.restartAll(stopped, disks)
+		require.Equal(c.t, fileCount-1, countLiveFiles(<-manifests))
 	})
 }

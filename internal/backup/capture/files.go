@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/clusterclient"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -28,6 +29,21 @@ const (
 	// readTokenLifetime outlasts the read of a video, and a wrong clock of this host.
 	readTokenLifetime = 24 * time.Hour
 )
+
+// copyMissingFiles copies the files of live that the record lacks. After one file has failed for the retry timeout, others fail at once,
+// so they get a second attempt after that timeout. It holds no segment writer meanwhile.
+func (v *volumeCopy) copyMissingFiles(ctx context.Context, live bitmap.Bitmap) error {
+	err := v.copyFiles(ctx, live.Subtract(v.record.ListStoredKeys()))
+	retryTime, needsRetry := v.readFailures.getRetryTime()
+	if err != nil || !needsRetry {
+		return err
+	}
+	if !async.Sleep(ctx, time.Until(retryTime)) {
+		return ctx.Err()
+	}
+	v.hasSkippedFiles = false
+	return v.copyFiles(ctx, live.Subtract(v.record.ListStoredKeys()))
+}
 
 // copyFiles adds segments with keys. Each writer reads consecutive keys, which are mostly neighbors on a disk too.
 func (v *volumeCopy) copyFiles(ctx context.Context, keys bitmap.Bitmap) error {
@@ -79,12 +95,16 @@ func (v *volumeCopy) copyAvailableFile(ctx context.Context, writer *repository.S
 	if v.readFailures.isTimedOut() {
 		return false, nil
 	}
+	if err := v.pacer.waitFor(ctx, minFileCost); err != nil {
+		return false, err
+	}
+	startTime := time.Now()
 	switch err := v.copyFile(ctx, writer, id); {
 	case err == nil || errors.Is(err, client.ErrNotFound):
-		v.readFailures.recordRead(nil)
+		v.readFailures.recordRead(startTime, nil)
 		return err == nil, nil
 	case clusterclient.IsUnavailable(err) && ctx.Err() == nil:
-		v.readFailures.recordRead(err)
+		v.readFailures.recordRead(startTime, err)
 		return false, nil
 	default:
 		return false, err
@@ -92,9 +112,6 @@ func (v *volumeCopy) copyAvailableFile(ctx context.Context, writer *repository.S
 }
 
 func (v *volumeCopy) copyFile(ctx context.Context, writer *repository.SegmentWriter, id fileid.ID) error {
-	if err := v.pacer.waitFor(ctx, minFileCost); err != nil {
-		return err
-	}
 	file, err := v.openFile(ctx, id)
 	if err != nil {
 		return err

@@ -15,26 +15,36 @@ import (
 
 // A run that cannot read some files commits all others, with an omission.
 
-// maxReadFailureDuration ends the copy of a volume in which no read has succeeded since a failure.
+// maxReadFailureDuration ends the copy of a volume whose reads have failed for that long after a first failure, without a success.
 const maxReadFailureDuration = clusterclient.RetryTimeout
 
 // readFailures describes the unavailable files of one volume. It is safe for concurrent use.
 type readFailures struct {
 	mutex    sync.Mutex
 	firstErr error
-	// startTime is that of the first failure after the last success, or zero.
-	startTime time.Time
+	// startTime is that of the first failure after the last success, or zero. lastTime is that of the last failure.
+	startTime, lastTime time.Time
+	// duration is the time spent in failed reads that began after startTime. It excludes the waits for a segment writer and for the pacer.
+	duration time.Duration
+	// hasShortFailure is set if a file was skipped before it had failed for the retry timeout.
+	hasShortFailure bool
 }
 
 // recordRead takes nil for a read that the cluster has answered.
-func (f *readFailures) recordRead(err error) {
+func (f *readFailures) recordRead(readStart time.Time, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err == nil {
-		f.startTime = time.Time{}
-	} else if f.startTime.IsZero() {
-		f.startTime = time.Now()
+		f.startTime, f.duration = time.Time{}, 0
+		return
 	}
+	now := time.Now()
+	if f.startTime.IsZero() {
+		f.startTime = now
+	} else if !readStart.Before(f.startTime) {
+		f.duration += min(now.Sub(readStart), now.Sub(f.lastTime)) // Concurrent reads count once.
+	}
+	f.lastTime, f.hasShortFailure = now, f.hasShortFailure || now.Sub(readStart) < clusterclient.RetryTimeout
 	if f.firstErr == nil {
 		f.firstErr = err
 	}
@@ -49,7 +59,14 @@ func (f *readFailures) getFirstError() error {
 func (f *readFailures) isTimedOut() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return !f.startTime.IsZero() && time.Since(f.startTime) > maxReadFailureDuration
+	return f.duration > maxReadFailureDuration
+}
+
+// getRetryTime returns when to read the skipped files once more, if some have not failed for the retry timeout yet.
+func (f *readFailures) getRetryTime() (_ time.Time, needsRetry bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lastTime.Add(clusterclient.RetryTimeout), f.hasShortFailure && f.duration <= maxReadFailureDuration
 }
 
 // unavailableVolumes has the volumes of one host that lack files. It is safe for concurrent use.
@@ -116,9 +133,10 @@ func (c *rangeCopy) checkUnavailableImports(ctx context.Context) error {
 		}
 		// Without a record, its files would count as deleted, and its recorded deletes be lost.
 		isUnknown := c.progress.volumes[listed.Volume] == nil
-		// The new map may name unavailable files instead of those that the previous backup has.
-		replacesCutover := previous.GetIsSwitched() && previous.MapFile != current.GetMapFile()
-		if isUnknown || replacesCutover {
+		// After a cutover, SeaweedFS serves no file that the map names and the backup lacks.
+		hasCutover := previous.GetIsSwitched() || current.GetIsSwitched()
+		hasMappedFiles := previous.GetIsSwitched() && previous.MapFile == current.GetMapFile() && !slices.Contains(c.RepairedVolumes, listed.Volume)
+		if isUnknown || hasCutover && !hasMappedFiles {
 			c.failures.Add(listed.Volume, c.unavailable.getCause(listed.Volume))
 		}
 	}

@@ -74,7 +74,7 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 		return err
 	}
 	v.pruneDeletions()
-	if err := v.copyFiles(ctx, live.Subtract(v.record.ListStoredKeys())); err != nil {
+	if err := v.copyMissingFiles(ctx, live); err != nil {
 		return err
 	}
 	summary, err := c.repository.WriteVolume(ctx, c.generation, v.record)
@@ -87,6 +87,9 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 		summary.Digest = v.export.Digest
 	}
 	c.progress.addVolume(summary)
+	if !v.hasSkippedFiles {
+		return nil
+	}
 	return c.tolerateOutage(id, v.readFailures.getFirstError(), false)
 }
 
