@@ -33,6 +33,23 @@ func (c *cluster) saveJournaledFile(s *server) (savedID, unusedID string) {
 	return "", ""
 }
 
+// failJournaledUpload leaves a failed upload in the journal of the first server alone, which it cuts off from the others.
+// It tries again if the journal happens to sync its logs meanwhile.
+func (c *cluster) failJournaledUpload(servers []*server) (savedID, failedID string) {
+	for range 3 {
+		c.network.restoreLinks()
+		savedID, failedID = c.saveJournaledFile(servers[0])
+		content := "failed upload " + failedID
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		go c.send(http.MethodPut, servers[0].address, failedID, content)
+		time.Sleep(100 * time.Millisecond)
+		if slices.Equal(listFilesWith(servers[0].copyDisks()[0], content), []string{"journal"}) {
+			break
+		}
+	}
+	return savedID, failedID
+}
+
 // fillAfterPowerLoss returns the disk of s without free space. Only its journal has content.
 func (c *cluster) fillAfterPowerLoss(s *server, content string) disk {
 	device := c.powerOff(s)[0]
@@ -62,12 +79,8 @@ func TestFullDiskServesFilesFromItsRetainedJournal(t *testing.T) {
 func TestFailedUploadIsNotServedFromARetainedJournal(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		c.restartWithJournalSpace(servers)
-		savedID, id := c.saveJournaledFile(servers[0])
-		c.network.cut(servers[0].endpoint, servers[1].endpoint)
-		c.network.cut(servers[0].endpoint, servers[2].endpoint)
-		go c.send(http.MethodPut, servers[0].address, id, "failed upload")
-		time.Sleep(100 * time.Millisecond)
-		fullDisk := c.fillAfterPowerLoss(servers[0], "failed upload")
+		savedID, id := c.failJournaledUpload(servers)
+		fullDisk := c.fillAfterPowerLoss(servers[0], "failed upload "+id)
 		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved upload")
 		restarted := c.startReady(servers[0].address, fullDisk)
 		c.expectEverywhere(http.StatusOK, id, "saved upload")
