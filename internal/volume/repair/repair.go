@@ -63,7 +63,11 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 			continue
 		}
 		group.Go(func() error {
-			if err := r.repairFile(ctx, key, record, isCorrupt, throttle, memory); err != nil {
+			err := r.repairFile(ctx, key, record, isCorrupt, throttle, memory)
+			if errors.Is(err, errStoredMeanwhile) {
+				err = r.repairFile(ctx, key, record, isCorrupt, throttle, memory)
+			}
+			if err != nil {
 				if errors.Is(err, storage.ErrDeleted) || r.isDeletedNow(ctx, key) {
 					return nil
 				}
@@ -139,7 +143,7 @@ func (r Repairer) repairFile(
 	defer memory.Release(bufferedBytes)
 	if errors.Is(localErr, storage.ErrNotFound) {
 		// A delayed upload of other content may claim the key first.
-		if err := r.copyFile(ctx, source, r.GetClaimMode(), throttle); !errors.Is(err, storage.ErrConflict) {
+		if err := r.fetchAbsentFile(ctx, source, throttle); !errors.Is(err, storage.ErrConflict) {
 			return err
 		}
 	}

@@ -26,6 +26,8 @@ type Service struct {
 	repairs backgroundRepairs
 	// markChecks has each *replica.Replica for which repairContradictedCopies is running.
 	markChecks sync.Map
+	// fetches has a channel for each locked fetchID, which is closed at its unlock.
+	fetches sync.Map
 }
 
 type metrics struct{ corruptReads, repairedFiles, repairedBytes prometheus.Counter }
