@@ -23,12 +23,14 @@ func (s *Service) keepUniqueCopies(d *replica.Disk, store *storage.ReplicaStore,
 	timeout := comparisonTimeout
 	verifiesContent := d.MayHaveLastCopy(store) // A corrupt copy keeps its stored digest.
 	var failure error
+	var readBytes int64
 	for _, key := range keys {
 		if found, err := copies.Identify(scheme, store, key); err == nil {
 			local[key] = found
 			if scheme.IsWeak() || verifiesContent {
 				size, _ := store.GetSize(key) // After an error, the next attempt gets it.
 				timeout += copies.ComputeReadTime(size)
+				readBytes += size
 			}
 		} else if !s.manager.IsCopyCorrupt(store, key, err) {
 			failure = err // The other keys are read too, so that their grace periods overlap.
@@ -36,6 +38,12 @@ func (s *Service) keepUniqueCopies(d *replica.Disk, store *storage.ReplicaStore,
 	}
 	if failure != nil {
 		return failure
+	}
+	if verifiesContent && readBytes > 0 { // The wait precedes the call, since its timeout does not allow for the rate.
+		waitForRate, _ := s.maintenance.GetThrottles(store.Disk())
+		if err := waitForRate(s.ctx, int(readBytes)); err != nil {
+			return err
+		}
 	}
 	failure = s.removeMatchedCopies(volume, local, verifiesContent, timeout, bytes.Equal)
 	s.removeDeletedKeys(d, volume.Id, local)
