@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -118,5 +119,45 @@ func TestRebuildFindsAServerThatHasNeverRegistered(t *testing.T) {
 		knownbug.ExpectFailure(c.t, "A rebuild can report a running server as absent", `but was \[v4:1\]`, func(t require.TestingT) {
 			require.Empty(t, plan.AbsentServers)
 		})
+	})
+}
+
+func TestRebuildWithEveryDiskBeforeTheFinalizeLacksNoVolume(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, newCluster3Bootstrap(t), func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(repairTime)
+		require.Empty(c.t, c.rebuildFromRunningServers().ExcludedSources)
+		time.Sleep(time.Minute)
+		c.waitForOnlyStatus(http.StatusOK, id)
+		mayLackVolumes := c.mayLackVolumes()
+		knownbug.ExpectFailure(c.t, "A rebuild from disks below cluster version 5 keeps unknown volume ids", "Should be false", func(t require.TestingT) {
+			require.False(t, mayLackVolumes)
+		})
+	})
+}
+
+func TestRebuildWithEveryDiskCompletesAVolumeWhoseVoterGotAnotherReplica(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		ids := c.assignBatch(2)
+		savedID, unusedID := ids[0], ids[1]
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], savedID, savedID)
+		time.Sleep(repairTime)
+		c.sealImmediately(savedID)
+		added := c.startReady(c.newAddress(), newDisk())
+		c.moveReplica(savedID, servers[0], added)
+		c.moveReplica(savedID, added, servers[0])
+		require.Equal(c.t, []int{http.StatusNotFound}, c.listStatuses(unusedID, servers...))
+		stopped, disks := c.powerOffAll()
+		for _, serverDisks := range disks { // Release 0.3.0 records neither field.
+			c.replaceCatalogEntry(serverDisks[0], c.parseVolume(savedID), func(entry *catalog.Entry) { entry.InitialDisks, entry.SavedKeys = nil, nil })
+		}
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(stopped, disks)
+		require.Empty(c.t, c.recoverMetadata().ExcludedSources)
+		time.Sleep(time.Minute)
+		c.powerOff(c.findServer(added.address)) // It has no replica, and redirects.
+		c.waitForOnlyStatus(http.StatusOK, savedID)
+		c.expectKnown503("A rebuild with every disk can leave a volume incomplete", http.StatusNotFound, unusedID)
 	})
 }

@@ -59,8 +59,9 @@ func TestRemovedVotersWithUncommittedCopiesDenyOtherKeys(t *testing.T) {
 	})
 }
 
-func TestVotersRemovedBeforeTheFinalizeDenyKeysAfterIt(t *testing.T) {
-	bootstrap := func(config metaserver.Config) error {
+// newCluster3Bootstrap returns a bootstrap function whose cluster starts at cluster version 3.
+func newCluster3Bootstrap(t *testing.T) func(metaserver.Config) error {
+	return func(config metaserver.Config) error {
 		state := metadatatest.New(t)
 		require.Nil(t, state.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3)}))
 		return replog.Bootstrap(replog.Config{
@@ -68,7 +69,10 @@ func TestVotersRemovedBeforeTheFinalizeDenyKeysAfterIt(t *testing.T) {
 			InitialState: replog.SeedHistory(state.CaptureChanges(), 0),
 		})
 	}
-	simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, servers []*server) {
+}
+
+func TestVotersRemovedBeforeTheFinalizeDenyKeysAfterIt(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, newCluster3Bootstrap(t), func(c *cluster, servers []*server) {
 		c.saveFiles(1)
 		ids := c.assignBatch(2)
 		savedID, unusedID := ids[0], ids[1]

@@ -26,3 +26,58 @@ func TestRollbackOfUnarchivedWritesIsDetected(t *testing.T) {
 		})
 	})
 }
+
+func TestClockStepOnMostHostsLeavesTheWriteTimeRight(t *testing.T) {
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		s.setWitnessOffset(&s.offsets[0])
+		for _, h := range s.hosts {
+			h.restartOnDisk(h.disk)
+		}
+		s.requireRightWriteTimes()
+		s.setOffsets(time.Hour, 0, 1, 2)
+		time.Sleep(10 * time.Second)
+		lead := time.Until(s.measureWriteTime()).Round(time.Minute)
+		knownbug.ExpectFailure(t, "The index adopts a wrong time that most hosts share", `but was 1h0m0s`, func(t require.TestingT) {
+			require.Zero(t, lead)
+		})
+	})
+}
+
+// The storage reports an undecided file as it reports any other file that gets 503.
+func TestRestartedIndexServesBesideAnUndecidedArchiveFile(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		bucketID := s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "photo"))
+		files, err := s.storage.ListFiles(t.Context())
+		require.NoError(t, err)
+		s.storage.setFaults(storageFaults{unavailableMAC: files[len(files)-1].ID.MAC})
+		s.restartOnDisks(s.copyDisks())
+		time.Sleep(time.Minute)
+		readyErr := s.hosts[0].node.CheckReady(t.Context())
+		s.storage.setFaults(storageFaults{})
+		require.Len(t, s.client.listValues(t, bucketID, ""), 1, "only the unavailable file has blocked the index")
+		const title = "An undecided file of the archive blocks the index after a rebuild"
+		knownbug.ExpectFailure(t, title, "admin index delete-unreadable", func(t require.TestingT) {
+			require.NoError(t, readyErr)
+		})
+	})
+}
+
+func TestGarbageIsFreedWhileTheArchiveHasNoSpace(t *testing.T) {
+	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+		s.client.createBucket(t)
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{maxFileBytes: 1})
+		s.makeGarbage()
+		time.Sleep(time.Minute)
+		deletedFileCount := s.storage.countDeletedFiles()
+		s.storage.setFaults(storageFaults{})
+		time.Sleep(3 * archiveDelay)
+		require.NotZero(t, s.storage.countDeletedFiles(), "the garbage has waited only for the archive")
+		const title = "Deleted objects are not freed while the index's archive cannot advance"
+		knownbug.ExpectFailure(t, title, "Should not be zero", func(t require.TestingT) {
+			require.NotZero(t, deletedFileCount)
+		})
+	})
+}
