@@ -50,6 +50,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [migration](migration.md) | Serving only from cluster version 3 on |
 | [safe-defaults](safe-defaults.md) | Orphan lists, caching, batch signatures and hosts |
 | [last-wrong-answers](last-wrong-answers.md) | The six wrong answers that the five rules left |
+| [stated-limits](stated-limits.md) | Why each limit of the manual breaks no promise, or has no fix |
 
 ## The name index
 

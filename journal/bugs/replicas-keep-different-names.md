@@ -1,0 +1,15 @@
+# The replicas of a file can keep different names or types
+
+**Found by** a model that compared the manual's limits with the guarantees. The bug is open.
+
+**How it shows.** An upload fails after one replica has stored it. Its retry has the same content and another name or type, and gets 201. That replica serves the first name, and the others the second.
+The bytes are equal everywhere. A retry with the same name and type is not affected.
+
+**Cause.** Replicas vote on the content's digest, and one that already has the content keeps its record.
+
+**Failed attempt.** A replica voted `CONFLICT` if its copy had another name or type, and repair replaced a copy whose name or type differed from a holder's. That gave all replicas one name in the test below.
+But the retry got 503 instead of 201 when the third replica was down, or had a third name. In the second case the id could never be saved.
+
+**Not built.** Overwriting the earlier record in place of the conflict. The replica cannot know that its earlier vote is in no commit under way, so that needs ballots for the attributes, or their digest in the commit, which has [two bits for each file](../per-file-commit.md).
+
+**Test.** `TestRetryWithAnotherNameLeavesOneNameOnAllReplicas` expects the failure.
