@@ -71,7 +71,7 @@ type Result struct {
 
 // Client is safe for concurrent use. Its calls retry until their context ends, so each needs a deadline.
 type Client struct {
-	transport Transport
+	transport *witnessTransport
 	hasWork   async.Signal
 	lookups   async.Coalescer[[]*lookup]
 	// Queries can work while operations do not.

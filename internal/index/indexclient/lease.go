@@ -35,6 +35,7 @@ func (c *Client) Run(ctx context.Context) {
 			continue
 		}
 		s.leaseID, s.nonce, s.leaseDurationMs, s.renewalTime = result.LeaseId, nonce, result.LeaseDurationMs, startTime
+		s.incarnation = c.getIncarnation()
 		s.serveLease(ctx)
 	}
 	c.failQueue(errStopped, true)
@@ -99,7 +100,10 @@ type sender struct {
 	leaseID, nonce  uint64
 	leaseDurationMs int64
 	// renewalTime is the start of the last call that has opened or renewed the lease.
+	// A failed batch resets it.
 	renewalTime time.Time
+	// incarnation is that of the index after the last call that has opened or renewed the lease.
+	incarnation uint64
 	// nextNumber continues across leases, so that release.minLowWaterMark stays comparable.
 	nextNumber uint64
 	// inFlightNumbers is ascending.
@@ -130,8 +134,10 @@ func (s *sender) serveLease(ctx context.Context) {
 		case finished := <-s.finishedBatches:
 			s.inFlightNumbers = slices.DeleteFunc(s.inFlightNumbers, func(number uint64) bool { return number == finished.number })
 			isExpired = errors.Is(finished.err, ErrLeaseExpired)
-			if finished.err == nil && finished.startTime.After(s.renewalTime) {
-				s.renewalTime = finished.startTime
+			if finished.err != nil {
+				s.renewalTime = time.Time{}
+			} else if finished.startTime.After(s.renewalTime) {
+				s.renewalTime, s.incarnation = finished.startTime, s.getIncarnation()
 			}
 			if finished.err == nil && finished.result.LeaseDurationMs != s.leaseDurationMs {
 				s.leaseDurationMs, isRenewalDue = finished.result.LeaseDurationMs, true
@@ -156,10 +162,13 @@ func (s *sender) getRenewalInterval() time.Duration {
 	return min(maxRenewalInterval, time.Duration(s.leaseDurationMs)*time.Millisecond/4)
 }
 
-// isLeaseRecent reports whether the lease lasts for at least half of its duration.
+// isLeaseRecent reports whether the lease lasts for at least half of its duration. A restore ends it early, and shows as
+// a failed batch or as another incarnation.
 func (s *sender) isLeaseRecent() bool {
-	return time.Since(s.renewalTime) < time.Duration(s.leaseDurationMs)*time.Millisecond/2
+	return time.Since(s.renewalTime) < time.Duration(s.leaseDurationMs)*time.Millisecond/2 && s.incarnation == s.getIncarnation()
 }
+
+func (c *Client) getIncarnation() uint64 { return c.transport.getPosition().GetIncarnation() }
 
 func (c *Client) hasPendingWork() bool {
 	c.mutex.Lock()
