@@ -1,17 +1,18 @@
-# A rebuild with every disk kept its unknown volumes
+# A rebuild with every disk keeps its unknown volumes
 
-**Found by** model testers of the upgrade and of the known limits.
+**Found by** model testers of the upgrade and of the known limits. The 503 after a rebuild is open.
 
 **How it showed.** After any rebuild, `ls` and `backup` exited with 5, and the files of a dropped volume that no disk remembered got 503. The status was healthy, and only a declaration of loss ended it.
 Ids that a restart had skipped did the same if the metadata restarted again before the last server was back.
 
-**Cause.** A rebuild did not know whether it had every disk: the server list named one disk of each server, and nothing said whether an earlier rebuild had forgotten any. The release of skipped ids was a goroutine of the process that had skipped them.
+**Cause.** A rebuild does not know whether it has every disk. The release of skipped ids was a goroutine of the process that had skipped them.
 
-**Fix.** The server list has every disk, and says whether only those can have unknown volumes. If all are sources, the ids without a trace of a file are vacant, and get 404. They still do not count as dropped.
-A running restore is in each position, since its volumes are on no disk yet. Every node releases skipped ids once it has heard every disk. While any id waits, the status fails and names the declaration.
+**Fix.** Every node releases the ids that a restart has skipped once it has heard every disk. While any id waits, the status fails and names the remedy.
 
-**Rejected.** Marking the ids as lost. That flag tells a declaration by release 0.3.0, which fences disks.
+**Failed attempt.** The server list had every disk, and if all were sources, the ids without a volume got 404. [Saved files then got 404](rebuild-denies-files-of-unlisted-disks.md).
 
-**Tests.** `test/fencing/unknown_volumes_test.go`, `TestUnknownVolumesAreVacantOnlyIfNoDiskCanHaveThem`, `TestRebuildDeniesTheFilesOfADroppedVolumeThatNoDiskRemembers`.
+**Two equal executions.** Three servers stop, and the metadata is lost. In one execution, three others have joined and saved a file in between. The first three have the same bytes in both, so only the operator can end the 503.
 
-**Cost.** Eight more bytes in the server list for each further disk of a server. The speed was not measured.
+**Tests.** `test/fencing/unknown_volumes_test.go`. `TestRebuildWithEveryDiskLacksNoVolume` and `TestRebuildDeniesTheFilesOfADroppedVolumeThatNoDiskRemembers` expect the failure.
+
+**Cost.** Not measured.

@@ -66,7 +66,6 @@ func TestRebuildNoLongerAwaitsUnusedAddresses(t *testing.T) {
 		c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), UnusedAddresses: mistyped})
 		time.Sleep(repairTime)
 		c.expectEverywhere(http.StatusOK, id, "")
-		require.False(c.t, c.mayLackVolumes())
 
 		c.wipeMetadataNodes(0, 1, 2)
 		require.Empty(c.t, c.planRecovery(new(protocol.PlanRecoveryRequest)).AbsentServers)

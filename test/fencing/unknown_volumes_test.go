@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // mayLackVolumes reports whether "smalti ls" and "smalti backup" would count their results as incomplete.
@@ -19,23 +20,40 @@ func (c *cluster) mayLackVolumes() bool {
 	return listed.MayLackVolumes
 }
 
+// The disks equal those of TestRebuildDeniesNoFileOfServersThatNoSourceKnows.
 func TestRebuildWithEveryDiskLacksNoVolume(t *testing.T) {
-	simulate(t, 1, []int{2, 2, 2}, func(c *cluster, servers []*server) {
-		c.saveFiles(1)
-		for range 2 {
-			time.Sleep(repairTime)
-			require.Zero(c.t, c.rebuildFromRunningServers().UnknownVolumeCount)
-			time.Sleep(repairTime)
-			require.False(c.t, c.mayLackVolumes())
-		}
-
-		disks := c.powerOff(c.findServer(servers[2].address))
+	simulate(t, 1, []int{2, 2, 2}, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(repairTime)
 		c.rebuildFromRunningServers()
 		time.Sleep(repairTime)
-		require.True(c.t, c.mayLackVolumes())
-		c.recoverWith(servers[2].address, disks)
-		time.Sleep(repairTime)
+		mayLackVolumes := c.mayLackVolumes()
+		knownbug.ExpectFailure(c.t, "Every rebuild keeps unknown volume ids", "Should be false", func(t require.TestingT) {
+			require.False(t, mayLackVolumes)
+		})
+		c.declareLoss()
 		require.False(c.t, c.mayLackVolumes())
+		c.expectEverywhere(http.StatusOK, id, "")
+	})
+}
+
+func TestRebuildDeniesNoFileOfServersThatNoSourceKnows(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.sealImmediately(c.saveFiles(1)[0])
+		time.Sleep(repairTime)
+		outdatedServers, outdatedDisks := c.replaceAllServers()
+		id := c.saveFiles(1)[0]
+		c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(outdatedServers, outdatedDisks)
+		for range 2 {
+			plan := c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()[:3]})
+			require.Empty(c.t, plan.AbsentServers)
+			time.Sleep(repairTime)
+			require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, c.listServers()...))
+			require.True(c.t, c.mayLackVolumes())
+			c.wipeMetadataNodes(0, 1, 2)
+		}
 	})
 }
 

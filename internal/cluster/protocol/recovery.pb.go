@@ -304,11 +304,7 @@ type ServerList struct {
 	Servers []*ListedServer `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The disks that may have deleted files: those of the servers, and the removed ones whose wipe is not confirmed.
 	// From cluster version 5 on. The digest covers them.
-	UnwipedDisks []*UnwipedDisks `protobuf:"bytes,4,rep,name=unwiped_disks,json=unwipedDisks,proto3" json:"unwiped_disks,omitempty"`
-	// From cluster version 5 on: the disks that work or have a replica, and are not in servers. The digest covers them.
-	OtherDisks []uint64 `protobuf:"fixed64,5,rep,packed,name=other_disks,json=otherDisks,proto3" json:"other_disks,omitempty"`
-	// From cluster version 5 on: a volume that the metadata lacks can only be on the listed disks. The digest covers it.
-	IsComplete    bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	UnwipedDisks  []*UnwipedDisks `protobuf:"bytes,4,rep,name=unwiped_disks,json=unwipedDisks,proto3" json:"unwiped_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,20 +365,6 @@ func (x *ServerList) GetUnwipedDisks() []*UnwipedDisks {
 		return x.UnwipedDisks
 	}
 	return nil
-}
-
-func (x *ServerList) GetOtherDisks() []uint64 {
-	if x != nil {
-		return x.OtherDisks
-	}
-	return nil
-}
-
-func (x *ServerList) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
 }
 
 type UnwipedDisks struct {
@@ -2090,17 +2072,13 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
 	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\x12=\n" +
 	"\vcollections\x182 \x03(\v2\x1b.smalti.protocol.CollectionR\vcollectionsJ\x04\b\n" +
-	"\x10\v\"\x99\x02\n" +
+	"\x10\v\"\xd7\x01\n" +
 	"\n" +
 	"ServerList\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x127\n" +
 	"\aservers\x18\x03 \x03(\v2\x1d.smalti.protocol.ListedServerR\aservers\x12B\n" +
-	"\runwiped_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.UnwipedDisksR\funwipedDisks\x12\x1f\n" +
-	"\vother_disks\x18\x05 \x03(\x06R\n" +
-	"otherDisks\x12\x1f\n" +
-	"\vis_complete\x18\x06 \x01(\bR\n" +
-	"isComplete\">\n" +
+	"\runwiped_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.UnwipedDisksR\funwipedDisks\">\n" +
 	"\fUnwipedDisks\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\"p\n" +

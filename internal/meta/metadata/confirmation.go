@@ -36,7 +36,7 @@ func (s *State) GetLastRestart() *RestartRecord { return s.current.Load().lastRe
 func (s *State) MayLackVolumes() bool {
 	c := s.current.Load()
 	ranges := c.listUnknownVolumes()
-	return c.lastRestart.Load().GetHasSkippedVolumes() && len(ranges) > 0 && ranges[len(ranges)-1].isUnseen()
+	return c.lastRestart.Load().GetHasSkippedVolumes() && len(ranges) > 0 && !ranges[len(ranges)-1].IsLost
 }
 
 // IsVolumeConfirmed reports whether the replicas have reported enough confirmations since the last restart.

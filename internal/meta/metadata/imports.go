@@ -32,7 +32,7 @@ func (s *State) HasCreatedVolumes() bool {
 
 // HasUnseenVolumes reports whether any id gets ErrUnseenVolume.
 func (s *State) HasUnseenVolumes() bool {
-	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), (*VolumeRange).isUnseen)
+	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost })
 }
 
 // GetImportPhase returns the phase of the import.

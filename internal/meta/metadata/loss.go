@@ -48,17 +48,15 @@ func (s *State) ListAwaitedDisks() []*protocol.ListedServer {
 // GetMinLossEpoch returns LossRecord.MinEpoch.
 func (s *State) GetMinLossEpoch() uint64 { return s.current.Load().loss.Load().GetMinEpoch() }
 
-// DescribeLoss sets the loss epochs, their ids, LossRecoveryCount, IsMigrating and IsRestoring of position.
+// DescribeLoss sets the loss epochs, their ids, LossRecoveryCount and IsMigrating of position.
 func (s *State) DescribeLoss(position *history.Position) {
 	position.IsMigrating = s.GetMigrationPhase() != MigrationComplete
 	c := s.current.Load()
 	loss := c.loss.Load()
 	position.LossEpoch, position.MinLossEpoch, position.LossRecoveryCount = loss.GetEpoch(), loss.GetMinEpoch(), c.absentParts.Load().GetLossRecoveryCount()
 	position.LossId, position.MinLossId = loss.GetId(), loss.GetMinId()
-	unknown := c.listUnknownVolumes()
-	position.IsRestoring = c.version.Get() >= version.Cluster5 && len(unknown) > 0 && unknown[0].isBeingRestored()
 	// A declaration by release 0.3.0 marks all ranges, and the first is from the rebuild.
-	if c.importSettings.Load().GetEndReserved() != 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+	if unknown := c.listUnknownVolumes(); c.importSettings.Load().GetEndReserved() != 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
 		position.LossRecoveryCount = position.RecoveryCount
 	}
 }
@@ -82,7 +80,7 @@ func (s *State) GetAdmissions(request *protocol.RegisterRequest) map[uint64]Disk
 // CountUnseenVolumes returns the number of unknown ids that get 503, except for those of a running restore.
 func (s *State) CountUnseenVolumes() (volumeCount uint64) {
 	for _, ids := range s.current.Load().listUnknownVolumes() {
-		if ids.isUnseen() && !ids.isBeingRestored() {
+		if !ids.IsLost && !ids.isBeingRestored() {
 			volumeCount += uint64(ids.Last-ids.First) + 1
 		}
 	}

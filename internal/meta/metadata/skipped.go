@@ -12,9 +12,6 @@ const MinSkippedVolumeCount = 1 << 12
 // minRebuildGap is the least number of ids that a rebuild by any release skips. A restart skips fewer.
 const minRebuildGap = 1 << 16
 
-// isUnseen reports whether the ids of x get 503.
-func (x *VolumeRange) isUnseen() bool { return !x.IsLost && !x.IsVacant }
-
 // listRestartRanges returns the ranges that restarts have skipped since the last rebuild or restore. Release 0.3.0 set HasNoParts in a rebuild too.
 func listRestartRanges(ranges []*VolumeRange) []*VolumeRange {
 	for index, ids := range slices.Backward(ranges) {
@@ -28,18 +25,11 @@ func listRestartRanges(ranges []*VolumeRange) []*VolumeRange {
 // ListUnreleasedSkips returns the first id of each range that a restart has skipped, and that still gets 503.
 func (s *State) ListUnreleasedSkips() (firstIDs []uint32) {
 	for _, ids := range listRestartRanges(s.current.Load().listUnknownVolumes()) {
-		if ids.isUnseen() {
+		if !ids.IsLost {
 			firstIDs = append(firstIDs, ids.First)
 		}
 	}
 	return firstIDs
-}
-
-// MayLackUnlistedVolumes reports whether some id gets 503 for a volume that a rebuild with every known disk might not find.
-func (s *State) MayLackUnlistedVolumes() bool {
-	ranges := s.current.Load().listUnknownVolumes()
-	ranges = ranges[:len(ranges)-len(listRestartRanges(ranges))]
-	return slices.ContainsFunc(ranges, func(ids *VolumeRange) bool { return ids.isUnseen() && !ids.AwaitsListedDisks })
 }
 
 // releaseSkippedVolumes marks the unknown range that starts at firstID as unused.

@@ -594,13 +594,9 @@ type VolumeRange struct {
 	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
 	IsUnused bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	// From cluster version 4 on: this restore fills the ids or, with is_lost, has finished.
-	RestoreId uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	// From cluster version 5 on: a rebuild had every disk, and found no volume with these ids. They get 404.
-	IsVacant bool `protobuf:"varint,7,opt,name=is_vacant,json=isVacant,proto3" json:"is_vacant,omitempty"`
-	// From cluster version 5 on: only disks of the server list can have volumes with these ids, so a rebuild with all of them ends the 503.
-	AwaitsListedDisks bool `protobuf:"varint,8,opt,name=awaits_listed_disks,json=awaitsListedDisks,proto3" json:"awaits_listed_disks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RestoreId     uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeRange) Reset() {
@@ -673,20 +669,6 @@ func (x *VolumeRange) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
-}
-
-func (x *VolumeRange) GetIsVacant() bool {
-	if x != nil {
-		return x.IsVacant
-	}
-	return false
-}
-
-func (x *VolumeRange) GetAwaitsListedDisks() bool {
-	if x != nil {
-		return x.AwaitsListedDisks
-	}
-	return false
 }
 
 // Withdrawal is an ordered change that is not yet final.
@@ -2274,7 +2256,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
 	"nextVolume\x12.\n" +
-	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\xfb\x01\n" +
+	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\xae\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
@@ -2283,9 +2265,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"hasNoParts\x12\x1b\n" +
 	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x06R\trestoreId\x12\x1b\n" +
-	"\tis_vacant\x18\a \x01(\bR\bisVacant\x12.\n" +
-	"\x13awaits_listed_disks\x18\b \x01(\bR\x11awaitsListedDisks\"\xe6\x01\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\"\xe6\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +

@@ -303,7 +303,7 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 		return nil, nil, errVolumeReserved
 	}
 	switch ids := c.findUnknownRange(id); {
-	case ids != nil && !ids.isUnseen():
+	case ids.GetIsLost():
 		return nil, nil, ErrUnknownVolume
 	case ids.isBeingRestored():
 		return nil, nil, errVolumeNotRestored

@@ -119,13 +119,12 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if end+skippedCount >= math.MaxUint32 {
 		return nil, fmt.Errorf("no volume ids are left above %d", end)
 	}
-	p.skipVolumesBelow(uint32(end+skippedCount), true)
+	p.skipVolumesBelow(uint32(end+skippedCount))
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
 	p.servers.removeIdentifiedServers(p.recoveryCount)
 	p.servers.addRemovedDisks()
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
-	p.decideUnknownVolumes(slices.Concat(nodes, servers))
 	if p.summary.PartialVolumeCount > 0 || p.summary.UnprovenVolumeCount > 0 || replicaset.CanHideRequest(len(p.summary.AbsentServers)) {
 		p.cluster.Loss.AwaitedDisks = p.servers.listAbsentDisks()
 	}
@@ -244,13 +243,9 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 			return failures[index]
 		}
 		if volume == nil {
-			if slices.ContainsFunc(evidence[ids[index]], mayHaveFiles) {
-				p.skipVolumesBelow(ids[index], true)
-				p.skipVolumesBelow(ids[index]+1, false)
-			}
 			continue
 		}
-		p.skipVolumesBelow(volume.Id, true)
+		p.skipVolumesBelow(volume.Id)
 		p.cluster.NextVolume++
 		p.imports.add(volume, evidence[ids[index]])
 		if err := p.addVolume(volume); err != nil {
@@ -269,6 +264,16 @@ func (v *MergedVolume) appendFileIDs(ids []string, keys []uint32) []string {
 		ids = append(ids, fileid.NewSigner(v.Id, v.Secret).Sign(key, 1).String())
 	}
 	return ids
+}
+
+// skipVolumesBelow records ids as unknown. They must not count as dropped, or a server that returns would erase them.
+// They get 503 until a declaration of loss, even if no disk seems absent: no source can show that no disk has joined after its last contact.
+func (p *planner) skipVolumesBelow(id uint32) {
+	if first := p.cluster.NextVolume; first < id {
+		p.cluster.UnknownVolumes = append(p.cluster.UnknownVolumes, &metadata.VolumeRange{First: first, Last: id - 1})
+		p.summary.UnknownVolumeCount += uint64(id - first)
+	}
+	p.cluster.NextVolume = id
 }
 
 func (p *planner) addVolume(volume *MergedVolume) error {

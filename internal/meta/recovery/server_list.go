@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,17 +28,10 @@ type serverListCache struct {
 
 func (s *Service) buildServerList() *protocol.ServerList {
 	list := &protocol.ServerList{Position: s.log.History().GetPosition()}
-	var otherDisks []uint64
 	for _, server := range s.state.Servers() {
-		var disks []uint64
-		for _, disk := range server.Disks {
-			if !disk.IsEmpty() || !disk.Missing { // A working disk without replicas may still have removed ones.
-				disks = append(disks, disk.ID)
-			}
-		}
-		if len(disks) > 0 {
-			list.Servers = append(list.Servers, &protocol.ListedServer{Address: server.Location.Address, Disk: disks[0]})
-			otherDisks = append(otherDisks, disks[1:]...)
+		// A working disk without replicas may still have removed ones.
+		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.IsEmpty() || !disk.Missing }); index >= 0 {
+			list.Servers = append(list.Servers, &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID})
 		}
 	}
 	list.Servers = append(list.Servers, s.state.ListAwaitedDisks()...)
@@ -45,13 +39,7 @@ func (s *Service) buildServerList() *protocol.ServerList {
 		list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)
 	}
 	if s.state.ClusterVersion() >= version.Cluster5 {
-		list.UnwipedDisks, list.OtherDisks, list.IsComplete = listUnwipedDisks(s.state), otherDisks, !s.state.MayLackUnlistedVolumes()
-	}
-	for _, disk := range list.OtherDisks {
-		list.Digest += xxh3.HashSeed(nil, disk)
-	}
-	if list.IsComplete {
-		list.Digest = ^list.Digest
+		list.UnwipedDisks = listUnwipedDisks(s.state)
 	}
 	for _, group := range list.UnwipedDisks {
 		for _, disk := range group.Disks {
