@@ -1085,6 +1085,7 @@ type Volume struct {
 	// The recovery count of the first of the consecutive rebuilds that set may_lack_deletes, or 0 without that flag.
 	UnprovenSinceRecovery uint32 `protobuf:"varint,18,opt,name=unproven_since_recovery,json=unprovenSinceRecovery,proto3" json:"unproven_since_recovery,omitempty"`
 	// From cluster version 5 on: the recovery count of the first of the successive rebuilds that set may_lack_files, or 0.
+	// It is 2^32 - 1 if a rebuild has sealed the volume during its restore from a backup.
 	IncompleteSinceRecovery uint32 `protobuf:"varint,101,opt,name=incomplete_since_recovery,json=incompleteSinceRecovery,proto3" json:"incomplete_since_recovery,omitempty"`
 	// From cluster version 4 on.
 	Membership  *Membership   `protobuf:"bytes,90,opt,name=membership,proto3" json:"membership,omitempty"`

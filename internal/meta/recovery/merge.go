@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
@@ -12,6 +13,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
+// incompleteSinceRestore is the IncompleteSinceRecovery of a volume that a rebuild has sealed during its restore from a backup.
+// No disk has its remaining files, so only a waiver completes it.
+const incompleteSinceRestore = math.MaxUint32
+
 // Merge returns the volume that gets the id of evidence, or nil if the id must stay unknown.
 //
 // It is a pure function of the set of reports: neither their order nor a repeated one changes the result.
@@ -20,16 +25,20 @@ func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
 		wasIncomplete := v.MayLackFiles
-		v.MayLackFiles = v.IsBeingRestored() || v.lacksWitness(evidence) || v.lacksManifest()
+		isPartlyRestored := v.IsBeingRestored() || wasIncomplete && v.IncompleteSinceRecovery == incompleteSinceRestore
+		v.MayLackFiles = isPartlyRestored || v.lacksWitness(evidence) || v.lacksManifest()
 		v.updateMayLackDeletes(evidence)
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.MayLackFiles = v.MayLackFiles || v.saved.Subtract(v.committed).Subtract(v.deleted).Count() > 0
 		v.removeColocatedLearners()
 		v.renewMembers()
-		if !v.MayLackFiles {
+		switch {
+		case !v.MayLackFiles:
 			v.IncompleteSinceRecovery = 0
-		} else if !wasIncomplete {
+		case isPartlyRestored:
+			v.IncompleteSinceRecovery = incompleteSinceRestore
+		case !wasIncomplete:
 			v.IncompleteSinceRecovery = evidence.RecoveryCount
 		}
 	}

@@ -272,6 +272,21 @@ func TestOnlyALaterDeclarationKeepsAVolumeIncomplete(t *testing.T) {
 	}
 }
 
+func TestPartlyRestoredVolumeStaysIncompleteInEveryRebuild(t *testing.T) {
+	disks := testDisks("XXX")
+	previous := &protocol.Volume{State: protocol.VolumeState_VOLUME_STATE_DRAINING, MayLackFiles: true}
+	for rebuildIndex := range 3 {
+		all := disks.listEvidence()
+		for _, report := range all {
+			report.Volume.State, report.Volume.MayLackFiles = previous.State, previous.MayLackFiles
+			report.Volume.IncompleteSinceRecovery = previous.IncompleteSinceRecovery
+		}
+		previous = disks.merge(t, all...).Volume
+		require.True(t, previous.MayLackFiles, "rebuild %d", rebuildIndex)
+		previous.State = protocol.VolumeState_VOLUME_STATE_SEALED
+	}
+}
+
 func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	const disks testDisks = "X-?"
 	all := disks.listEvidence()
