@@ -48,6 +48,7 @@ func TestRecoveryFromDisksLostUnderLoad(t *testing.T) {
 			s.recoverWith(absent)
 			s.saveFiles(20)
 			s.requireFiles()
+			s.declareLoss()
 			s.waitUntilHealthy()
 		})
 	}

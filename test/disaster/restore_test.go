@@ -33,6 +33,8 @@ func TestRestoreOfAllMetadataHaltsUntilItIsRecovered(t *testing.T) {
 	s.launchNodes(s.VolumeServers...)
 	s.requireHalt("has halted", s.MetadataNodes...)
 	s.recoverMetadata()
+	s.waitForProblem("--declare-loss")
+	s.declareLoss()
 	s.waitUntilHealthy()
 }
 

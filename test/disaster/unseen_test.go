@@ -83,6 +83,13 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 // acceptLoss declares the stopped servers lost, and waives the promises for volume.
 func (s *site) acceptLoss(volume string) {
 	s.t.Helper()
+	s.declareLoss()
+	s.RunCommand("admin", "accept-loss", volume, "--yes")
+}
+
+// declareLoss declares the stopped servers lost, which ends the 503 of unknown volume ids.
+func (s *site) declareLoss() {
+	s.t.Helper()
 	arguments := []string{"admin", "recover", "--declare-loss", "--yes"}
 	for _, server := range s.VolumeServers {
 		if server.IsRunning() {
@@ -92,7 +99,6 @@ func (s *site) acceptLoss(volume string) {
 		}
 	}
 	s.RunCommand(arguments...)
-	s.RunCommand("admin", "accept-loss", volume, "--yes")
 }
 
 func TestFileThatOnlyADivergedHistoryDeletedWaitsForTheOperator(t *testing.T) {

@@ -320,6 +320,7 @@ func (s *featureSchedule) rebuildFromVolumeServers() {
 			// The inventory lets the command proceed without one server, so wait for all.
 			s.waitForOutput(fmt.Sprintf("Volume servers             %d,", zonedServerCount), "admin", "recover")
 			s.resolveUndecidedFiles(s.rebuildMetadata("--inventory", s.run.Cluster.WriteInventory()))
+			s.releaseUnknownVolumes()
 		}
 	}, func() {})
 }

@@ -36,7 +36,13 @@ func (s *schedule) destroyMetadata(*Fault) func() {
 		undecidedIDs := s.rebuildMetadata()
 		s.resumeImport()
 		s.resolveUndecidedFiles(undecidedIDs)
+		s.releaseUnknownVolumes()
 	}
+}
+
+// releaseUnknownVolumes is the last step of the runbook for a rebuild with every server. It excuses no promise.
+func (s *schedule) releaseUnknownVolumes() {
+	s.repeatCommand("admin", "recover", "--declare-loss", "--yes")
 }
 
 // includeLateServer admits a fenced server with a second rebuild.

@@ -93,6 +93,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	fmt.Fprintln(os.Stderr, `The metadata is rebuilt. Compaction is paused: check your files, then run "smalti admin resume compaction".`)
+	fmt.Fprintln(os.Stderr, `Ids without a volume get 503. Once no other disk will return, run "smalti admin recover --declare-loss".`)
 	return nil
 }
 
