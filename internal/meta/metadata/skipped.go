@@ -32,6 +32,13 @@ func (s *State) ListUnreleasedSkips() (firstIDs []uint32) {
 	return firstIDs
 }
 
+// HasUnseenRebuildRanges reports whether an id that a rebuild has skipped gets 503. Only a declaration of loss ends that.
+func (s *State) HasUnseenRebuildRanges() bool {
+	ranges := s.current.Load().listUnknownVolumes()
+	ranges = ranges[:len(ranges)-len(listRestartRanges(ranges))]
+	return slices.ContainsFunc(ranges, func(ids *VolumeRange) bool { return !ids.IsLost && !ids.isBeingRestored() })
+}
+
 // releaseSkippedVolumes marks the unknown range that starts at firstID as unused.
 func (t transition) releaseSkippedVolumes(firstID uint32) {
 	ranges := slices.Clone(t.listUnknownVolumes())

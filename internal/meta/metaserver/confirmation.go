@@ -20,6 +20,9 @@ func (s *Server) AwaitsUnknownVolumes() bool {
 	return s.state.ClusterVersion() >= version.Cluster5 && s.state.CountUnseenVolumes() > 0
 }
 
+// HasUnseenRebuildRanges implements statuspage.MetadataService.
+func (s *Server) HasUnseenRebuildRanges() bool { return s.state.HasUnseenRebuildRanges() }
+
 // isAwaitedAsWitness implements controller.Config.IsAwaitedAsWitness.
 func (s *Server) isAwaitedAsWitness(server uint32) bool {
 	return !s.liveness.IsReachable(server) && !s.IsHistoryConfirmed()

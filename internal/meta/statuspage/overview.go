@@ -51,6 +51,8 @@ type Overview struct {
 	isRestoring bool
 	// awaitsUnknownVolumes is set while volume ids that a restart or a rebuild has skipped get 503.
 	awaitsUnknownVolumes bool
+	// hasUnseenRebuildRanges is set if a rebuild has skipped some of those ids.
+	hasUnseenRebuildRanges bool
 }
 
 // Question is a Verdict with its subject.

@@ -60,8 +60,7 @@ func (o *Overview) findProblems() []string {
 			delete(waiting, readstate.Incomplete.String()) // The restore completes them, and a waiver would give their files up.
 		}
 		problems.addWaitingVolumes(waiting)
-		problems.add(o.awaitsUnknownVolumes, "Unknown volume ids get 503, and backups are incomplete (start the absent volume servers, "+
-			`and rebuild again if they missed a rebuild; if none will return, run "smalti admin recover --declare-loss")`)
+		problems.add(o.awaitsUnknownVolumes, "Unknown volume ids get 503, and backups are incomplete ("+o.describeUnknownVolumeRemedy()+")")
 		addEach(&problems, "Former addresses of volumes whose deletes get 503 (start a server at one, or see "+protocol.ConfirmStoppedCommand+")",
 			o.AwaitedAddresses, func(address string) (string, bool) { return address, true })
 	}
@@ -86,6 +85,19 @@ func (o *Overview) findProblems() []string {
 	problems.add(o.Deletes.Level == LevelFailing, Question{"Deletes", o.Deletes}.String())
 	problems.addIndexProblems(o.Index)
 	return problems
+}
+
+// describeUnknownVolumeRemedy names the command that ends the 503 of unknown volume ids.
+func (o *Overview) describeUnknownVolumeRemedy() string {
+	const declaration = `run "smalti admin recover --declare-loss"`
+	switch {
+	case o.hasUnseenRebuildRanges:
+		return "rebuild again with any volume server that missed the rebuild; once no other disk will return, " + declaration
+	case len(o.Storage.GetReclaim().GetRemovedDisks()) > 0:
+		return `start any absent volume server, wipe the removed disks, and name them to "` + protocol.ConfirmWipedCommand + `"; ` +
+			"for a disk that can neither return nor be wiped, " + declaration
+	}
+	return "start the absent volume servers; if they will not return, " + declaration
 }
 
 // findWarnings lists the risks that need a further failure to have an effect.

@@ -45,6 +45,7 @@ type MetadataService interface {
 	IsHistoryConfirmed() bool
 	IsRestoring() bool
 	AwaitsUnknownVolumes() bool
+	HasUnseenRebuildRanges() bool
 	ListWaitingVolumes() map[string][]uint32
 	ListAwaitedAddresses() []string
 	IsReachabilityKnown() bool
@@ -128,6 +129,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
 	overview.WaitingVolumes, overview.AwaitedAddresses = s.ListWaitingVolumes(), s.ListAwaitedAddresses()
 	overview.isRestoring, overview.awaitsUnknownVolumes = s.IsRestoring(), s.AwaitsUnknownVolumes()
+	overview.hasUnseenRebuildRanges = s.HasUnseenRebuildRanges()
 	overview.assess(probeResults)
 	return overview
 }
