@@ -91,7 +91,9 @@ func TestRebuildDeniesTheFilesOfADroppedVolumeThatNoDiskRemembers(t *testing.T) 
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadataWith(&protocol.PlanRecoveryRequest{Inventory: inventory})
 		time.Sleep(5 * time.Second)
-		require.Equal(c.t, []int{http.StatusNotFound}, c.listStatuses(id, c.listServers()...))
+		c.expectKnown503("Every rebuild keeps unknown volume ids", http.StatusNotFound, id)
+		c.declareLoss()
+		c.waitForOnlyStatus(http.StatusNotFound, id)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestUnknownVolumeProblemNamesTheRemedyThatApplies(t *testing.T) {
 	overview := newHealthyOverview()
-	overview.awaitsUnknownVolumes = true
+	overview.IsCurrent, overview.awaitsUnknownVolumes = true, true
 	joinProblems := func() string { return strings.Join(overview.findProblems(), "\n") }
 	require.Contains(t, joinProblems(), "start the absent volume servers")
 	require.NotContains(t, joinProblems(), protocol.ConfirmWipedCommand)
