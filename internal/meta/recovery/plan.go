@@ -119,7 +119,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	if end+skippedCount >= math.MaxUint32 {
 		return nil, fmt.Errorf("no volume ids are left above %d", end)
 	}
-	p.skipVolumesBelow(uint32(end+skippedCount))
+	p.skipVolumesBelow(uint32(end + skippedCount))
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.CountReservedIDs())
 	p.servers.removeIdentifiedServers(p.recoveryCount)
 	p.servers.addRemovedDisks()
