@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/s3client"
 )
 
@@ -104,7 +106,15 @@ func checkFailingLog(s *site, token string) {
 	id := s.uploadFile("stories")
 	require.Contains(s.t, s.requireStatus(http.StatusServiceUnavailable, token, "DELETE", s.VolumeServers[0].URL("/"+id))["error"], "audit log")
 	s.requireStatus(http.StatusOK, "", "GET", s.gateway.URL("/"+id))
+	waitForProblem := func(isExpected bool) {
+		cluster.WaitUntil(s.t, time.Minute, fmt.Sprint("the status names the audit log: ", isExpected), func() bool {
+			output, err := s.runAs(s.Token, "status", "--check")
+			return isExpected == (err != nil && strings.Contains(output, "cannot write their audit log"))
+		})
+	}
+	waitForProblem(true)
 	require.NoError(s.t, os.Mkdir(directory, 0o700))
+	waitForProblem(false)
 	s.requireStatus(http.StatusAccepted, token, "DELETE", s.VolumeServers[0].URL("/"+id))
 	s.requireRecord(auditRecord{Caller: "token:application", Action: "DeleteFile", Collection: "stories", File: id})
 }

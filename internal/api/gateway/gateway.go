@@ -95,7 +95,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		deleteLimiter: environment.Admission.NewGatewayDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
 	store.WatchMemory(s.readBuffers, s.uploader.buffers)
-	s.links = clientlinks.Reporter{Metadata: store.MetadataNodes(), Address: config.Address, Zone: environment.Zone, IsGateway: true}
+	s.links = clientlinks.Reporter{
+		Metadata: store.MetadataNodes(), Address: config.Address, Zone: environment.Zone, IsGateway: true,
+		DescribeAuditProblem: environment.Audit.DescribeProblem,
+	}
 	s.index = indexclient.Connect(store.MetadataNodes())
 	s.index.WatchMemory(s.readBuffers, s.uploader.buffers)
 	if s.tus, err = s.newTusHandler(environment); err != nil {

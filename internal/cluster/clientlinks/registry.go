@@ -28,6 +28,8 @@ type Client struct {
 	Description       string   `json:"description"`
 	Zone              string   `json:"zone,omitempty"`
 	ReachedIndexNodes []string `json:"reachedIndexNodes,omitempty"`
+	// AuditProblem is why the process cannot write its audit log, or empty.
+	AuditProblem string `json:"auditProblem,omitempty"`
 
 	reportTime time.Time
 }
@@ -66,7 +68,10 @@ func (r *Registry) addReport(report *protocol.LinkReport, remoteAddress string) 
 			return rpc.Errorf(rpc.Unavailable, "%d processes report their links, which is the limit", maxClientCount)
 		}
 	}
-	r.clients[report.ProcessId] = Client{report.ProcessId, description, strings.Clone(report.Zone), cloneStrings(report.ReachedIndexNodes), time.Now()}
+	r.clients[report.ProcessId] = Client{
+		ProcessID: report.ProcessId, Description: description, Zone: strings.Clone(report.Zone),
+		ReachedIndexNodes: cloneStrings(report.ReachedIndexNodes), AuditProblem: strings.Clone(report.AuditProblem), reportTime: time.Now(),
+	}
 	return nil
 }
 

@@ -25,6 +25,8 @@ type Reporter struct {
 	Address, Zone string
 	// IsGateway makes the reports include the links to the index nodes.
 	IsGateway bool
+	// DescribeAuditProblem, unless nil, returns why the process cannot write its audit log, or "".
+	DescribeAuditProblem func() string
 }
 
 // Run reports to every metadata node until ctx ends.
@@ -33,6 +35,9 @@ func (r Reporter) Run(ctx context.Context) {
 	for processID := rand.Uint64(); ctx.Err() == nil; async.SleepUntilTick(ctx, reportInterval) {
 		report := &protocol.LinkReport{ProcessId: processID, Address: r.Address, Zone: r.Zone, IsGateway: r.IsGateway}
 		report.ReachedIndexNodes = r.pingNodes(ctx, indexAddresses)
+		if r.DescribeAuditProblem != nil {
+			report.AuditProblem = r.DescribeAuditProblem()
+		}
 		if addresses := r.sendReport(ctx, report); r.IsGateway && len(addresses) > 0 {
 			indexAddresses = addresses
 		}

@@ -234,8 +234,10 @@ type LinkReport struct {
 	IsGateway bool   `protobuf:"varint,4,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
 	// The addresses of the index nodes that have just answered a gateway's ping.
 	ReachedIndexNodes []string `protobuf:"bytes,5,rep,name=reached_index_nodes,json=reachedIndexNodes,proto3" json:"reached_index_nodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Why the process cannot write its audit log.
+	AuditProblem  string `protobuf:"bytes,6,opt,name=audit_problem,json=auditProblem,proto3" json:"audit_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkReport) Reset() {
@@ -303,6 +305,13 @@ func (x *LinkReport) GetReachedIndexNodes() []string {
 	return nil
 }
 
+func (x *LinkReport) GetAuditProblem() string {
+	if x != nil {
+		return x.AuditProblem
+	}
+	return ""
+}
+
 type LinkReportResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IndexAddresses []string               `protobuf:"bytes,1,rep,name=index_addresses,json=indexAddresses,proto3" json:"index_addresses,omitempty"`
@@ -361,7 +370,7 @@ const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
 	"\x14CheckInboundResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xa8\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xcd\x01\n" +
 	"\n" +
 	"LinkReport\x12\x1d\n" +
 	"\n" +
@@ -370,7 +379,8 @@ const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x04 \x01(\bR\tisGateway\x12.\n" +
-	"\x13reached_index_nodes\x18\x05 \x03(\tR\x11reachedIndexNodes\"=\n" +
+	"\x13reached_index_nodes\x18\x05 \x03(\tR\x11reachedIndexNodes\x12#\n" +
+	"\raudit_problem\x18\x06 \x01(\tR\fauditProblem\"=\n" +
 	"\x12LinkReportResponse\x12'\n" +
 	"\x0findex_addresses\x18\x01 \x03(\tR\x0eindexAddressesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 

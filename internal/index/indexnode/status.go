@@ -67,6 +67,7 @@ func (n *Node) serveStatus(ctx context.Context, request *indexrpc.StatusRequest)
 	if request.ReadinessTimeoutMs > 0 {
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(request.ReadinessTimeoutMs)*time.Millisecond)
 		defer cancel()
+		status.AuditProblem = n.config.Audit.DescribeProblem()
 		err := n.CheckReady(ctx)
 		if r := n.replica.Load(); err == nil && r != nil {
 			err = r.fillStoredStatus(status)

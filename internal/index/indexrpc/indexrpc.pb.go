@@ -173,7 +173,9 @@ type NodeStatus struct {
 	// Oldest first. Only a readiness check sets them.
 	GarbageWatermarks []*GarbageWatermark `protobuf:"bytes,101,rep,name=garbage_watermarks,json=garbageWatermarks,proto3" json:"garbage_watermarks,omitempty"`
 	// Identifies the bootstrap that the node belongs to. It is 0 until the node has one, and absent in release 0.4.0.
-	Incarnation   *uint64 `protobuf:"fixed64,110,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	Incarnation *uint64 `protobuf:"fixed64,110,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// Why the node cannot write its audit log. Only a readiness check sets it.
+	AuditProblem  string `protobuf:"bytes,111,opt,name=audit_problem,json=auditProblem,proto3" json:"audit_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *NodeStatus) GetIncarnation() uint64 {
 		return *x.Incarnation
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetAuditProblem() string {
+	if x != nil {
+		return x.AuditProblem
+	}
+	return ""
 }
 
 // GarbageWatermark says that the files of every object or upload that was deleted, replaced or ended before ended_before_ms
@@ -1074,7 +1083,7 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"A\n" +
 	"\rStatusRequest\x120\n" +
-	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\x8e\t\n" +
+	"\x14readiness_timeout_ms\x18\x01 \x01(\x03R\x12readinessTimeoutMs\"\xb3\t\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1104,7 +1113,8 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18d \x01(\bR\tisLoading\x12P\n" +
 	"\x12garbage_watermarks\x18e \x03(\v2!.smalti.indexrpc.GarbageWatermarkR\x11garbageWatermarks\x12%\n" +
-	"\vincarnation\x18n \x01(\x06H\x00R\vincarnation\x88\x01\x01\"W\n" +
+	"\vincarnation\x18n \x01(\x06H\x00R\vincarnation\x88\x01\x01\x12#\n" +
+	"\raudit_problem\x18o \x01(\tR\fauditProblem\"W\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

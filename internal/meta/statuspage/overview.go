@@ -91,6 +91,8 @@ type NodeReport struct {
 	NotReady     string `json:"notReady"`
 	AppliedIndex uint64 `json:"appliedIndex"`
 	WALBytes     int64  `json:"walBytes"`
+	// AuditProblem is why the node cannot write its audit log, or empty.
+	AuditProblem string `json:"auditProblem,omitempty"`
 	// CertificateExpiryUnix is 0 in a cluster without credentials.
 	CertificateExpiryUnix int64 `json:"certificateExpiryUnix"`
 	// Counters has the totals of assigns, commits, deletes and lookups at UnixMilli.

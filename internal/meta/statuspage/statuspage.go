@@ -140,7 +140,7 @@ func (s *service) buildReport(ctx context.Context) *NodeReport {
 		Zone: s.environment.Zone, Clients: s.clients.ListClients(),
 		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
 		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
-		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(),
+		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(), AuditProblem: s.environment.Audit.DescribeProblem(),
 	}
 	for _, member := range status.Members {
 		if !member.Reachable && member.Index != status.NodeIndex {

@@ -64,6 +64,9 @@ type Log struct {
 	batches      async.Coalescer[batch]
 	pendingBytes atomic.Int64
 	failureCount prometheus.Counter
+	// writeStartTime is nil unless a write is in progress. lastError is nil unless the last write has failed.
+	writeStartTime atomic.Pointer[time.Time]
+	lastError      atomic.Pointer[error]
 }
 
 func newLog(outputName string, write func([]byte) (int, error), registerer prometheus.Registerer) *Log {
@@ -171,6 +174,28 @@ func (l *Log) Flush() error {
 	return nil
 }
 
+// DescribeProblem returns why the output refuses records, or "". It does not block. After a failed write it starts
+// another, so that the problem ends without a request.
+func (l *Log) DescribeProblem() string {
+	if l == nil {
+		return ""
+	}
+	if startTime := l.writeStartTime.Load(); startTime != nil && time.Since(*startTime) > timeouts.Request {
+		return "a write to " + l.outputName + " is blocked"
+	}
+	err := l.lastError.Load()
+	if err == nil {
+		return ""
+	}
+	l.batches.Join(func(next *batch) {
+		if l.pendingBytes.Load() == 0 { // An empty write would succeed on a full disk.
+			next.lines, _ = encodeRecords(rpc.Caller{Name: rpc.SystemCaller}, []Event{{Action: "CheckAuditLog"}}) // It has no Details that could fail.
+			l.pendingBytes.Add(int64(len(next.lines)))
+		}
+	})
+	return fmt.Sprintf("%.300s", (*err).Error())
+}
+
 // RecordSystemEvents does not block, and reports a failure only in the metric, so that files expire on time.
 func (l *Log) RecordSystemEvents(events ...Event) {
 	if l != nil && len(events) > 0 {
@@ -208,7 +233,14 @@ func encodeRecords(caller rpc.Caller, events []Event) (lines []byte, _ error) {
 }
 
 func (l *Log) writeBatch(b *batch) {
+	l.writeStartTime.Store(new(time.Now()))
 	backlogSize, err := l.write(b.lines)
+	if err == nil {
+		l.lastError.Store(nil)
+	} else {
+		l.lastError.Store(&err)
+	}
+	l.writeStartTime.Store(nil)
 	l.pendingBytes.Add(int64(backlogSize - l.backlogSize - len(b.lines)))
 	l.backlogSize = backlogSize
 	if err != nil {

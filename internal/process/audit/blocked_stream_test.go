@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -49,5 +50,32 @@ func TestFlushWritesTheBacklogOrFails(t *testing.T) {
 		output.capacity = 1 << 10
 		require.NoError(t, log.Flush())
 		require.Contains(t, string(output.text), "ExpireObject")
+	})
+}
+
+func TestProblemLastsUntilARecordIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		output := new(limitedOutput)
+		log := NewStreamLog(output, prometheus.NewRegistry())
+		require.Error(t, log.Record(t.Context(), Event{Action: "DeleteObject"}))
+		for range 2 {
+			require.Contains(t, log.DescribeProblem(), io.ErrShortWrite.Error())
+			synctest.Wait()
+		}
+		output.capacity = 1 << 10
+		log.DescribeProblem()
+		synctest.Wait()
+		require.Empty(t, log.DescribeProblem())
+	})
+}
+
+func TestBlockedOutputIsAProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		log := NewStreamLog(writer, prometheus.NewRegistry())
+		log.RecordSystemEvents(Event{Action: "ExpireObject"})
+		time.Sleep(time.Minute)
+		require.Contains(t, log.DescribeProblem(), "blocked")
 	})
 }

@@ -94,7 +94,9 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	checks.Go(func() { s.runPeerChecks(ctx) })
 	checks.Go(func() { s.runShardListings(ctx) })
 	checks.Go(func() {
-		clientlinks.Reporter{Metadata: s.metadata.group, Address: s.Address(), Zone: s.config.Location.Zone}.Run(ctx)
+		clientlinks.Reporter{
+			Metadata: s.metadata.group, Address: s.Address(), Zone: s.config.Location.Zone, DescribeAuditProblem: s.config.DescribeAuditProblem,
+		}.Run(ctx)
 	})
 	var lastErr error
 	for {

@@ -31,6 +31,8 @@ type Config struct {
 	MetadataAddresses []string
 	// GetCertificateExpiry returns a Unix time, or 0 without TLS.
 	GetCertificateExpiry func() int64
+	// DescribeAuditProblem is as in clientlinks.Reporter.
+	DescribeAuditProblem func() string
 	// OutageReads lets the replicas of a volume decide reads for each other while the barrier fails.
 	OutageReads bool
 	// OutageReadLease ends those reads that long after the start of the last successful barrier. With 0 they never
