@@ -10,6 +10,6 @@
 
 **Remaining.** After a second restart, a disk that was removed before the first is awaited too, since the state does not record that order.
 
-**Test.** `TestUnknownVolumeProblemNamesTheRemedyThatApplies`.
+**Tests.** `TestUnknownVolumeProblemNamesTheRemedyThatApplies`. `TestSkippedVolumeIDsAwaitNoDiskThatWasRemovedBeforeTheRestart` expects the remaining failure.
 
 **Cost.** Not measured.

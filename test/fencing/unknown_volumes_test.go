@@ -87,3 +87,38 @@ func TestSkippedVolumeIDsAreReleasedWhileTheReturnedDiskHasDeletedFiles(t *testi
 		require.False(c.t, c.mayLackVolumes())
 	})
 }
+
+func TestSkippedVolumeIDsAwaitNoDiskThatWasRemovedBeforeTheRestart(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		time.Sleep(repairTime)
+		removed := c.startReady(c.newAddress(), newDisk())
+		require.NoError(c.t, c.drainServer(removed))
+		time.Sleep(3 * time.Minute)
+		c.powerOff(removed)
+		c.waitUntil("the server is removed", func() bool {
+			_, err := protocol.RemoveServer.Call(c.t.Context(), c.admin, &protocol.RemoveServerRequest{Server: removed.address})
+			return err == nil
+		})
+		disks := c.powerOff(servers[2])
+		for range 2 {
+			c.restartMetadata()
+			time.Sleep(20 * time.Second)
+		}
+		c.startReady(servers[2].address, disks...)
+		time.Sleep(20 * time.Second)
+		mayLackVolumes := c.mayLackVolumes()
+		knownbug.ExpectFailure(c.t, "Skipped volume ids can wait for a disk that was removed earlier", "Should be false", func(t require.TestingT) {
+			require.False(t, mayLackVolumes)
+		})
+
+		request := new(protocol.ConfirmWipedRequest)
+		for _, removedDisk := range c.metadata[0].GetClusterStatus().Reclaim.RemovedDisks {
+			request.Disks = append(request.Disks, removedDisk.Id)
+		}
+		_, err := protocol.ConfirmWiped.Call(c.t.Context(), c.admin, request)
+		require.NoError(c.t, err)
+		time.Sleep(20 * time.Second)
+		require.False(c.t, c.mayLackVolumes())
+	})
+}
