@@ -15,3 +15,5 @@
 **Tests.** `TestClockStepOnAllHostsExpiresNothingEarly`, `TestWriteTimesAdvanceAfterALargeBackwardCorrection`, `TestExpiryTimeFollowsOnlyAStepThatPersists`, `TestPendingStepKeepsUploadsUntilTheirAbort`.
 
 **Cost.** After an outage of all index nodes of over a minute, or a restore, expiry is late by that gap for 24 hours. Steps of up to 10 s, or a minute at a start, count at once. A lead of the modification times takes ten times its size to vanish. Two more numbers in each report; not measured.
+
+**Left to try,** as a second model's review found by reading. The executions are equal only in an idle cluster. The signed dates of S3 requests, and the clocks of gateways and metadata nodes, are further witnesses.

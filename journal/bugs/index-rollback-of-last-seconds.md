@@ -20,3 +20,5 @@ The first must serve without the object, and no node can tell the second from it
 **Tests.** `test/indexnode/witness_test.go`. The remaining case is the expected failure in `TestRollbackOfUnarchivedWritesIsDetected`.
 
 **Cost.** About 35 bytes in each request and result, and a read round when a node has not applied a newer era yet. Time was not measured.
+
+**Left to try,** as a second model's review found by reading. A position that is committed to the metadata log or to a volume before each answer would be a witness. Rolling that back too is outside the fault model.

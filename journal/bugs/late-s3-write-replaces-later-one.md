@@ -38,3 +38,5 @@ A batch that has left its gateway lives until that gateway's next one, or until 
 
 **Cost.** One more row and two system calls for each write, a row read for each write of an SDK, and a second command for a write whose fence has moved, as with concurrent writers of one key.
 A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
+
+**Left to try,** as a second model's review found by reading. A write that is signed in headers may get a retryable 503, after which a slow client signs again. So the index could refuse one whose signed date precedes that of the key's last write, at a cost under clock skew. The argument above holds only for presigned URLs, and within one second.

@@ -14,3 +14,5 @@ Likewise, a rebuild without both replicas that synced an id's expiry sees the sa
 **Test.** `TestRestartedNodeContinuesTheAgreedTimeOfItsPeers`.
 
 **Cost.** Two more numbers in each reading. Not measured.
+
+**Left to try,** as a second model's review found by reading. The two executions differ in the clocks of the volume servers, which the index already takes as witnesses. The metadata nodes could do the same.

@@ -23,3 +23,5 @@ A resend also gets 409 if it covers no whole block, if the stored bytes cannot b
 
 An upload's URL outlasts the revocation of the token that created it, as an assign's upload token does. That breaks no [guarantee](../../docs/guarantees.md), so it is unchanged.
 The URL permits one file, whose length, collection and ttl were authorized before the revocation. It returns no content, and deletes no saved file.
+
+**Left to try,** as a second model's review found by reading. The requests are equal only because HEAD reports the whole offset. With one block less, the existing comparison would run. That risks clients whose streams cannot rewind, and misses contents that differ only earlier.

@@ -9,3 +9,5 @@
   The map of an earlier pass cannot decide either, since SeaweedFS may have deleted the key and saved it with another cookie.
 - **Test:** `TestMisleadingAnswersOfTheOldCluster/cookie_of_an_empty_file` in `test/imports`.
 - **Cost:** One more `HEAD` for each further old server that a delete tries; not measured. SeaweedFS keeps a deleted empty file.
+
+**Left to try,** as a second model's review found by reading. Only SeaweedFS's HTTP interface was examined. The needle's header has the cookie, which its gRPC interface or an earlier pass could supply.
