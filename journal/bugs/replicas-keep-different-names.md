@@ -13,3 +13,5 @@ But the retry got 503 instead of 201 when the third replica was down, or had a t
 **Not built.** Overwriting the earlier record in place of the conflict. The replica cannot know that its earlier vote is in no commit under way, so that needs ballots for the attributes, or their digest in the commit, which has [two bits for each file](../per-file-commit.md).
 
 **Test.** `TestRetryWithAnotherNameLeavesOneNameOnAllReplicas` expects the failure.
+
+**Times.** `TestLostClusterIsRestoredFromADirectory` failed once on an overloaded machine: two restored files were one second younger than their uploads had reported. That fits repeated attempts which stored different times on different replicas, but was not traced. No fix was tried.
