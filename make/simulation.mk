@@ -15,5 +15,5 @@ simulate-system-day: ## Simulate 24 hours of faults in the cluster of SEED
 	$(SIMULATE_SYSTEM) -run TestReplay -replay -simulated-time 24h $(SIMULATION_FLAGS)
 
 .PHONY: simulate-system-mutations
-simulate-system-mutations: ## Reintroduce 22 fixed bugs, and report the first seed that finds each; fail if over 5 are missed
+simulate-system-mutations: ## Reintroduce 25 bugs, and report the first seed that finds each; fail if over 5 are missed
 	$(SIMULATE_SYSTEM) -run 'TestMutations$$' -rounds 1 -mutation-seeds 4000 -max-missed-bugs 5 $(SIMULATION_FLAGS)

@@ -4,12 +4,12 @@
 
 **Symptom.** After a rebuild without two lost servers, the cluster did not converge in 4 minutes, although the status and the 503 answers named the remedy.
 
-**Cause.** The check "Unknown ids can be deleted" deletes the files without a holder one by one. With only two servers in service, many of these deletes took 10 s each.
-The first pass took 9 minutes, and the operator acts only between passes, so it applied no remedy at all. The manual puts these deletes after the servers' start and the waiver.
+**Cause.** The check "Unknown ids can be deleted" deleted the files without a holder one by one, and the operator acts only between passes. Many of those deletes took 10 s.
+A replay shows why. Their volumes had one replica left, and a delete is acknowledged only once two have synced it. The server answers 503, "the file is deleted, but fewer than 2 replicas have recorded that",
+and the Go client repeats a 503 for its retry timeout of 10 s. Both are as documented, so the product is unchanged.
 
-**Fix.** If a pass exceeds `unknownIDDeleteTimeout` before the waiver of two lost servers, the check fails, and postpones the remaining deletes until the waiver.
-Shorter passes are unchanged, so that other seeds keep their histories. The product is unchanged.
+**Failed attempt.** The check postponed its deletes until the waiver if a pass took over 2 minutes. Slow deletes before a waiver could then fail no seed.
 
-**Test.** `make simulate-system-seed SEED=93`. **Cost.** None in the product.
+**Fix.** The check sends 32 deletes at once, and returns the errors of the first batch that has any; it had ignored them. It postpones nothing, so their time counts toward the convergence.
 
-**What the check no longer sees.** Slow deletes before that waiver cannot fail a seed now, as a second model's review pointed out. Why they take 10 s is not established.
+**Test.** `make simulate-system SIMULATION_FLAGS="-index -fault=lost.servers"`. **Cost.** None in the product.

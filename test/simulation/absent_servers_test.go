@@ -10,16 +10,14 @@ type absentServers struct {
 	lostServers []*machine
 	// restoreLostPower is nil once they run again.
 	restoreLostPower func()
-	// defersUnknownIDs postpones the deletes of files without a holder until the waiver.
-	defersUnknownIDs bool
+	// deletedBeforeLoss has the files whose delete a volume server had executed before the loss.
+	deletedBeforeLoss map[fileKey]bool
 }
 
 func (s *simulation) loseServers(servers []*machine) {
 	s.logf("the disks of %v are lost", servers)
 	s.round.absentServers = absentServers{lostServers: servers, restoreLostPower: s.cutPower(servers...)}
-	if s.index != nil && s.round.mayHaveLostRequests() {
-		s.index.mayHaveLostFiles = true
-	}
+	s.round.deletedBeforeLoss = s.audit.listDeletedFiles()
 }
 
 // mayHaveLostRequests reports whether both disks that synced a request may be lost. Otherwise a waiver excuses no wrong answer.

@@ -47,6 +47,8 @@ func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
 		overlay.Edit{Path: "net/admission/saturation.go", Original: "metrics.Read(sample)", Replacement: "if true { return 0 }"},
 		// A seed has too few deletes to use up the real reserve.
 		overlay.Edit{Path: "disk/catalog/sync.go", Original: "reserveSize = 64 << 10", Replacement: "reserveSize = 2 << 10"},
+		// A backup's name index is rebuilt on a real disk, whose calls take real time.
+		overlay.Edit{Path: "backup/indexcopy/snapshot.go", Original: "FS: vfs.OS{}, Directory: s.directory", Replacement: `FS: vfs.NewMemory(1), Directory: "/data"`},
 		// The default scheduler's goroutine outlives a failed Open, which only the exit of a real process repairs.
 		overlay.Edit{Path: "index/pebblestore/store.go", Original: "s.options.EnsureDefaults()",
 			Replacement: "s.options.EnsureDefaults(); s.options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()"},

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -112,6 +114,16 @@ type storedCopy struct {
 	disk   *disk
 	path   string
 	offset int64
+	// precedingBytes has up to maxRecordHeaderLength bytes from before the marker.
+	precedingBytes string
+}
+
+const maxRecordHeaderLength = 512
+
+// isRecordOf reports whether c is in a replica of the volume of id, after a record header with the key of id and the length of body.
+func (c storedCopy) isRecordOf(id fileKey, body *content) bool {
+	fields := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, id.key), uint32(body.size))
+	return c.getVolumeID() == id.volume && strings.Contains(c.precedingBytes, string(fields))
 }
 
 func (c storedCopy) String() string { return c.server.address + c.path }
@@ -134,7 +146,8 @@ func (s *simulation) scanDisks() map[uint64][]storedCopy {
 			for _, name := range names {
 				data, _ := vfs.ReadFile(device, "/data/"+name)
 				for offset, serial := range findMarkers(data) {
-					copies[serial] = append(copies[serial], storedCopy{server, d, "/data/" + name, int64(offset)})
+					precedingBytes := string(data[max(0, offset-maxRecordHeaderLength):offset])
+					copies[serial] = append(copies[serial], storedCopy{server, d, "/data/" + name, int64(offset), precedingBytes})
 				}
 			}
 		}

@@ -89,6 +89,10 @@ func (s *simulation) drawFile() *file {
 
 // visitFiles calls visit concurrently, and joins its errors. It stops after the first batch with an error.
 func (s *simulation) visitFiles(files []*file, visit func(*file) error) error {
+	return visitInBatches(s, files, visit)
+}
+
+func visitInBatches[File any](s *simulation, files []File, visit func(File) error) error {
 	var failures []error
 	for batch := range slices.Chunk(files, 32) {
 		var tasks []<-chan struct{}

@@ -89,4 +89,10 @@ var fixedBugs = []fixedBug{
 		insertBefore("index/indexnode/history.go", "if HAS_BUG { return nil };", "if r.node.config.Archive == nil {")),
 	newBug("index-archive-stops", "outdated index",
 		insertBefore("index/indexnode/archiver.go", "if HAS_BUG { return rank > 0 };", "interval := max(getMaintenanceInterval(state)")),
+	newBug("backup-erases-missing-files", "between two backups",
+		insertAfter("backup/capture/volume.go", "|| record.Tombstones.Contains(key)", "|| HAS_BUG")),
+	newBug("incomplete-backup-succeeds", "between two backups",
+		insertAfter("backup/capture/capture.go", "func checkComplete(manifest *repository.Manifest) error {", "if HAS_BUG { return nil }")),
+	newBug("verify-skips-segments", "^backup$",
+		insertBefore("backup/restore/verify.go", "if HAS_BUG { return nil };", "v.Counters.FileCount.Add(")),
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/gateway"
 	"github.com/mosaic-lens/smalti/internal/api/tus"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
@@ -62,12 +63,20 @@ type nameIndex struct {
 	lastUpload *resumableUpload
 	// hasUnauditedRestore permits the next audit to find damaged objects and orphans.
 	hasUnauditedRestore bool
-	// keptOrphanCount is the number of orphans that the last audit could not delete, because its listing was incomplete.
-	keptOrphanCount uint64
+	// permittedOrphans has the files that a waiver or a restore of the index may have left without an owner.
+	permittedOrphans map[fileKey]bool
+	// openUploadIDs has the multipart uploads that may be unfinished. Each has one part, which a restore leaves as an orphan.
+	openUploadIDs map[string]bool
+	// abandonedPartCount is the number of those parts that may be orphans, besides permittedOrphans.
+	abandonedPartCount int
+	// auditedFiles has the files of the index's collections at the last audit. The archive has their owners. It is empty if tus uploads may have outlasted that audit.
+	auditedFiles map[fileid.ID]bool
 	// restoreAudit is nil before the first audit that follows a restore.
 	restoreAudit *restoreAudit
-	// mayHaveLostFiles is set once two volume servers were lost together.
-	mayHaveLostFiles bool
+	// lostFileCount is that of the last audit. It may grow only in a round that loses two volume servers.
+	lostFileCount uint64
+	// hasLostArchiveFiles is set from such a round on, while the archive lists an unavailable file.
+	hasLostArchiveFiles bool
 	// unreadableTime is when the status began to report files without a holder, or 0.
 	unreadableTime time.Duration
 }
@@ -85,7 +94,18 @@ func (s *simulation) prepareIndex(first fault, roundIndex int) {
 		}
 		s.waitUntilResolved(func() error { return s.runAdmin(10*time.Second, "finalize") })
 	}
-	s.index = &nameIndex{contentsByETag: map[string]*content{}}
+	s.addIndex(map[string]*content{})
+	s.createAccessKey()
+	if reply := s.sendS3(http.MethodPut, "", nil, nil); reply.status != http.StatusOK {
+		s.failf("create a bucket: %v", reply)
+	}
+	s.waitUntilArchived()
+	s.waitForConvergence()
+}
+
+// addIndex starts the index nodes and the S3 gateways.
+func (s *simulation) addIndex(contentsByETag map[string]*content) {
+	s.index = &nameIndex{contentsByETag: contentsByETag, permittedOrphans: map[fileKey]bool{}, openUploadIDs: map[string]bool{}}
 	for _, m := range s.listMachines(metadataRole) { // They get the flag --index in a rolling restart.
 		newService := m.newService
 		m.newService = func(system vfs.FS, directories []string, environment node.Environment) (node.Service, error) {
@@ -107,15 +127,13 @@ func (s *simulation) prepareIndex(first fault, roundIndex int) {
 		s.addMachine(&machine{address: address, role: s3Role, newService: s.newS3Gateway})
 	}
 	s.waitUntilResolved(func() error { return s.checkReady(s.listMachines(indexRole)[0]) })
+}
+
+func (s *simulation) createAccessKey() {
 	require.NoError(s.t, os.WriteFile("secret", []byte(s3Secret), 0o600))
 	if err := s.runAdmin(time.Minute, "access-key create --id %s --secret-file secret", s3AccessKey); err != nil {
 		s.failf("create an access key: %v", err)
 	}
-	if reply := s.sendS3(http.MethodPut, "", nil, nil); reply.status != http.StatusOK {
-		s.failf("create a bucket: %v", reply)
-	}
-	s.waitUntilArchived()
-	s.waitForConvergence()
 }
 
 // listTargets returns the machines that f may strike. A fault of the disks of any role includes those of the index.

@@ -49,6 +49,18 @@ func (l *auditLog) Write(lines []byte) (int, error) {
 	return len(lines), nil
 }
 
+func (l *auditLog) listDeletedFiles() map[fileKey]bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	deleted := map[fileKey]bool{}
+	for record := range l.written {
+		if id, err := fileid.Parse(record.File); err == nil && record.Action == "DeleteFile" {
+			deleted[fileKey{id.Volume, id.Key()}] = true
+		}
+	}
+	return deleted
+}
+
 // expectRecord takes an empty Caller for any.
 func (l *auditLog) expectRecord(record auditRecord) {
 	l.mutex.Lock()

@@ -22,7 +22,7 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 	s.round.severity = max(s.round.severity, transient) // An immediate seal fails uploads.
 	s.waitUntilResolved(func() error {
 		copies, examples := s.scanDisks(), map[uint32]error{}
-		for _, f := range s.files {
+		for _, f := range s.listAllFiles() {
 			for _, c := range f.contents {
 				// An imported file with a recorded delete keeps its space until another pass.
 				if f.isDeleted && !f.isImported && len(copies[c.serial]) > 0 {

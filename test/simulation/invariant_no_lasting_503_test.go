@@ -39,6 +39,9 @@ func (s *simulation) forgetVerifiedFiles() {
 	for _, f := range s.files {
 		f.verifiedRound = nil
 	}
+	for _, f := range s.collections.files {
+		f.verifiedRound = nil
+	}
 }
 
 // resolveUndecidedFile runs a command that the refusal of a file names, if the application does not need the file.

@@ -25,9 +25,10 @@ var _ = register(&invariants, invariant{name: "Objects", checkAfterConvergence: 
 	}
 	for _, p := range s.index.prefixes {
 		p.requestCount, p.isChecked = maxRequestsPerPrefix, true
+		p.mayBeDamaged = p.mayBeDamaged || s.round.mayHaveLostRequests()
 		for nameIndex := range namesPerPrefix {
 			s.waitUntilResolved(func() error {
-				if reply := s.getObject(p, nameIndex); reply.isIndefinite() && !s.index.mayHaveLostFiles {
+				if reply := s.getObject(p, nameIndex); reply.isIndefinite() && !p.mayBeDamaged {
 					return errors.New(reply.String())
 				}
 				return nil
@@ -53,6 +54,8 @@ type objectPrefix struct {
 	undecidedCount int
 	// isChecked is set at the end of its round, after which it gets only reads.
 	isChecked bool
+	// mayBeDamaged is set if it had objects when two volume servers were lost.
+	mayBeDamaged bool
 }
 
 // objectETags has "" for a name without an object.

@@ -23,16 +23,15 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 		return nil
 	}
 	previous := s.beginRestoreAudit()
-	var report *indexrpc.AuditResponse
-	s.waitUntilResolved(func() (err error) {
-		if report, err = callIndex(s, indexrpc.Audit, new(indexrpc.AuditRequest)); report.GetGarbageFileCount() > 0 {
-			return fmt.Errorf("the index has %d garbage files", report.GarbageFileCount)
-		}
+	report := s.auditIndex()
+	if s.round.mayHaveLostRequests() {
+		s.index.lostFileCount, s.index.hasLostArchiveFiles = report.LostFileCount, true
+	}
+	if report.LostFileCount > s.index.lostFileCount {
+		return fmt.Errorf("the audit reports %v, expected at most %d lost files", report, s.index.lostFileCount)
+	}
+	if err := s.checkOrphans(report, previous); err != nil {
 		return err
-	})
-	mayHaveOrphans := s.index.hasUnauditedRestore || previous != nil && report.OrphanCount > 0 && report.OrphanCount <= s.index.keptOrphanCount+s.countLateFiles(previous)
-	if report.OrphanCount > 0 && !mayHaveOrphans || report.LostFileCount > 0 && !s.index.mayHaveLostFiles {
-		return fmt.Errorf("the audit reports %v", report)
 	}
 	if s.index.hasUnauditedRestore {
 		s.index.hasUnauditedRestore = false
@@ -40,16 +39,20 @@ var _ = register(&invariants, invariant{name: "Ownership", checkConverged: delet
 			s.sendS3(http.MethodDelete, strings.TrimPrefix(name, bucketName+"/"), nil, nil)
 		}
 	}
-	if s.index.keptOrphanCount = 0; !report.IsListingComplete {
-		s.index.keptOrphanCount = report.OrphanCount
-	} else if report.OrphanCount > 0 {
-		if err := s.runAdmin(time.Minute, "index audit --delete-orphans=%s", report.OrphanConfirmation); err != nil {
-			return err
-		}
-	}
 	s.waitUntilArchived()
 	return nil
 }})
+
+// auditIndex waits until the garbage queue is empty.
+func (s *simulation) auditIndex() (report *indexrpc.AuditResponse) {
+	s.waitUntilResolved(func() (err error) {
+		if report, err = callIndex(s, indexrpc.Audit, new(indexrpc.AuditRequest)); report.GetGarbageFileCount() > 0 {
+			return fmt.Errorf("the index has %d garbage files", report.GarbageFileCount)
+		}
+		return err
+	})
+	return report
+}
 
 var _ = register(&rarePaths,
 	rarePath{name: "an index node fetches a peer's journal", counter: "smalti_index_fetched_commands_total"},
@@ -125,7 +128,7 @@ func (s *simulation) waitUntilArchived() (hasLaterCommand bool) {
 			return errors.Join(fmt.Errorf("the archive ends at %s, expected %d-%d", point, current.State.HistoryId, current.Sequence), err)
 		}
 		hasLaterCommand = point.Sequence > current.Sequence
-		if s.index.mayHaveLostFiles { // Files of the archive may be among them.
+		if s.index.hasLostArchiveFiles = s.index.hasLostArchiveFiles && err != nil; s.index.hasLostArchiveFiles {
 			return nil
 		}
 		return err

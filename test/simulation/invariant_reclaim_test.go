@@ -63,12 +63,24 @@ func confirmWipedDisks(s *simulation) error {
 	return err
 }
 
+// identifiedCopy is unreached if isRecordOf no longer matches the record format.
+var identifiedCopy = rarePath{name: "a record header identifies the copy of a deleted file"}
+
+var _ = register(&rarePaths, identifiedCopy)
+
 // findErasedFile fails if one of copies is of a file that was deleted before its getErasedTime.
 func (s *simulation) findErasedFile(copies map[uint64][]storedCopy, getErasedTime func(storedCopy) time.Time) error {
-	// Without an assignment, the client may have sent the content to other ids too.
-	for _, f := range filterElements(s.files, func(f *file) bool { return !f.deleteTime.IsZero() && f.assignment.ID != "" && !f.isImported }) {
+	for _, f := range filterElements(s.listAllFiles(), func(f *file) bool { return !f.deleteTime.IsZero() }) {
+		// A client that makes the assign may have sent the content to other ids too.
+		hasOnlyCopies := f.assignment.ID != "" || f.isImported
 		for _, c := range f.contents {
 			for _, stored := range copies[c.serial] {
+				if !hasOnlyCopies {
+					if !stored.isRecordOf(f.fileKey, c) {
+						continue
+					}
+					s.monitor.addCount(identifiedCopy.getCountName())
+				}
 				if erasedTime := getErasedTime(stored); f.deleteTime.Before(erasedTime) {
 					return fmt.Errorf("the status reports the deletes before %v as erased, but %s, deleted at %v, remains in %v", erasedTime, f.id, f.deleteTime, stored)
 				}

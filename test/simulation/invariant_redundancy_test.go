@@ -28,7 +28,7 @@ var _ = register(&invariants, invariant{name: "Redundancy", checkConverged: chec
 			return err
 		})
 	}
-	for _, f := range s.files {
+	for _, f := range s.listAllFiles() {
 		if f.savedContent == nil || f.mayBeDeleted || isEncoded[f.volume] || f.isImported && s.hasStripes() {
 			continue
 		}

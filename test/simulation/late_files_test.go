@@ -32,10 +32,10 @@ func (s *simulation) listIndexFiles() (ids []fileid.ID) {
 	return ids
 }
 
-// countLateFiles returns the number of orphans that an audit may find. It includes unreadable files, and those stamped by a stepped clock.
-func (s *simulation) countLateFiles(previous *restoreAudit) (lateCount uint64) {
+// listLateFiles returns the files that an audit may find orphaned. It includes unreadable files, and those stamped by a stepped clock.
+func (s *simulation) listLateFiles(previous *restoreAudit) (lateFiles []fileid.ID) {
 	if !s.index.restoreAudit.hasLaterOutage {
-		return 0
+		return nil
 	}
 	for _, id := range s.listIndexFiles() {
 		if previous.liveFiles[id] {
@@ -51,10 +51,10 @@ func (s *simulation) countLateFiles(previous *restoreAudit) (lateCount uint64) {
 			}
 		})
 		if isLate {
-			lateCount++
+			lateFiles = append(lateFiles, id)
 		}
 	}
-	return lateCount
+	return lateFiles
 }
 
 // beginRestoreAudit records the live files, and returns the record of the previous audit. That is nil without a restore before it.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,9 +44,14 @@ type collectionSet struct {
 
 // classFile is a saved file that is private or expires.
 type classFile struct {
-	id, content, token                    string
+	id, token                             string
+	content                               *content
 	isPrivate, isGone, mayBeLost          bool
 	ttl, startTime, savedTime, issuedTime time.Duration
+	// goneTime is that of the first 404.
+	goneTime time.Time
+	// verifiedRound is the last round after whose faults the file got 200 or 404.
+	verifiedRound *round
 }
 
 // hasCollections creates the collections in one seed of two, once the cluster is finalized.
@@ -111,16 +117,6 @@ var _ = register(&faults, fault{name: "replace a read key", severity: tolerated,
 	return true
 }})
 
-var _ = register(&invariants, invariant{name: "Expired", checkConverged: func(s *simulation) error {
-	var failures []error
-	for _, f := range slices.Clone(s.collections.files) {
-		if f.mayBeLost = f.mayBeLost || s.hasAcceptedLoss(); f.isOverdue(harness.GetElapsed()) && !f.isGone && s.readClassFile(f).isSuccess() {
-			failures = append(failures, fmt.Errorf("file %s outlives its ttl of %v", f.id, f.ttl))
-		}
-	}
-	return errors.Join(failures...)
-}})
-
 func (s *simulation) hasAcceptedLoss() bool {
 	return s.round.mayHaveLostRequests() &&
 		slices.ContainsFunc(slices.Collect(maps.Keys(s.round.appliedRemedies)), func(name string) bool { return strings.Contains(name, "loss") })
@@ -152,15 +148,19 @@ func (s *simulation) recordClassAnswer(a *answer) *answer {
 }
 
 func (s *simulation) uploadClassFile() bool {
-	f := &classFile{isPrivate: s.drawOneIn(2), content: fmt.Sprintf("class file %016x", s.random.Uint64()), startTime: harness.GetElapsed()}
-	store := s.goClient.WithCollection(privateCollection)
-	if !f.isPrivate {
+	f := &classFile{isPrivate: s.drawOneIn(2), content: s.newContent(), startTime: harness.GetElapsed()}
+	f.content.size = markerLength + 16
+	store := s.goClient
+	if f.isPrivate {
+		store = store.WithCollection(privateCollection)
+	}
+	if !f.isPrivate || s.drawOneIn(3) {
 		f.ttl = drawElement(s, []time.Duration{3 * time.Second, 40 * time.Second})
-		store = s.goClient.WithTTL(f.ttl)
+		store = store.WithTTL(f.ttl)
 	}
 	a := newAnswer(uploadRequest, goClientRoute, nil)
 	s.callGoClient(a, http.StatusCreated, func(ctx context.Context) error {
-		info, err := store.Upload(ctx, strings.NewReader(f.content), client.Attributes{})
+		info, err := store.Upload(ctx, bytes.NewReader(f.content.getBytes()), client.Attributes{})
 		f.id = info.ID
 		return err
 	})
@@ -234,26 +234,37 @@ func (s *simulation) readWithToken(f *classFile, token string, mayBeValid func()
 	}
 	s.recordClassAnswer(a)
 	violation := s.findExpiryViolation(f, a, wasGone)
-	if a.isSuccess() && (!mayBeValid() || string(data) != f.content) {
+	if a.isSuccess() && (!mayBeValid() || !bytes.Equal(data, f.content.getBytes())) {
 		violation = "a file is served without a valid token, or with other content"
 	}
 	if violation != "" {
 		s.failf("Collections: %s: %+v: %v", violation, *f, a)
 	}
-	f.isGone = f.isGone || a.status == http.StatusNotFound
+	if !f.isGone && a.status == http.StatusNotFound {
+		f.isGone, f.goneTime = true, time.Now()
+	}
 	return a
 }
 
-func (s *simulation) findExpiryViolation(f *classFile, a *answer, wasGone bool) string {
+func (s *simulation) mayHaveExpired(f *classFile) bool {
 	s.recordWrongClocks()
-	c := &s.collections
-	hadWrongClock := slices.ContainsFunc(slices.Collect(maps.Values(c.wrongClockTimes)), func(last time.Duration) bool { return last > f.startTime-clockStepEffect })
-	switch isEarly := f.ttl == 0 || harness.GetElapsed() < f.startTime+f.ttl && c.wrongMajorityTime < f.startTime-time.Second; {
-	case a.status == http.StatusNotFound && isEarly && !f.mayBeLost && !s.hasAcceptedLoss():
+	return f.ttl != 0 && (harness.GetElapsed() >= f.startTime+f.ttl || s.collections.wrongMajorityTime >= f.startTime-time.Second)
+}
+
+// mayExpireLate reports whether any clock was wrong since clockStepEffect before the upload of f.
+func (s *simulation) mayExpireLate(f *classFile) bool {
+	s.recordWrongClocks()
+	wrongTimes := slices.Collect(maps.Values(s.collections.wrongClockTimes))
+	return slices.ContainsFunc(wrongTimes, func(last time.Duration) bool { return last > f.startTime-clockStepEffect })
+}
+
+func (s *simulation) findExpiryViolation(f *classFile, a *answer, wasGone bool) string {
+	switch {
+	case a.status == http.StatusNotFound && !s.mayHaveExpired(f) && !f.mayBeLost && !s.hasAcceptedLoss():
 		return "a file is gone before its time"
 	case a.isSuccess() && wasGone:
 		return "an expired file is served again"
-	case a.isSuccess() && f.isOverdue(a.startTime) && !hadWrongClock && s.maxSeverity != disaster:
+	case a.isSuccess() && f.isOverdue(a.startTime) && !s.mayExpireLate(f) && s.maxSeverity != disaster:
 		return "a file is served after its time"
 	}
 	return ""

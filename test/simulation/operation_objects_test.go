@@ -67,10 +67,13 @@ func raceInMultipartUpload(s *simulation) bool {
 	}
 	require.NoError(s.t, xml.Unmarshal(creation.body, &upload))
 	uploadPath, partPath := p.formatName(nameIndex)+"?uploadId="+upload.ID, p.formatName(nameIndex)+"?partNumber=1&uploadId="+upload.ID
+	s.index.openUploadIDs[upload.ID] = true
 	s.sendS3(http.MethodPut, partPath, nil, body.getBytes())
 	defer s.waitForTasks(s.startTask(func() {
 		if s.sleepUpTo(50 * time.Millisecond); s.drawOneIn(2) {
-			s.sendS3(http.MethodDelete, uploadPath, nil, nil)
+			if s.sendS3(http.MethodDelete, uploadPath, nil, nil).isSuccess() {
+				delete(s.index.openUploadIDs, upload.ID)
+			}
 		} else {
 			s.sendS3(http.MethodPut, partPath, nil, s.newContent().getBytes())
 		}
@@ -82,6 +85,9 @@ func raceInMultipartUpload(s *simulation) bool {
 	s.index.contentsByETag[call.eTag], s.index.contentsByETag[p.contentETags[call.eTag]] = body, body
 	call.reply = s.sendS3(http.MethodPost, uploadPath, nil,
 		fmt.Appendf(nil, `<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"%x"</ETag></Part></CompleteMultipartUpload>`, partSum))
+	if call.reply.isSuccess() {
+		delete(s.index.openUploadIDs, upload.ID)
+	}
 	// A refused completion is left out of the history, so no read may return its content.
 	return (call.reply.isSuccess() || call.reply.isIndefinite()) && p.recordCall(call)
 }

@@ -71,8 +71,10 @@ func (s *simulation) getExpiryTime() (now time.Time, isLate bool, _ error) {
 // checkUploadExpiry sends no HEAD before the reported expiry, since that request renews a finished upload.
 func (s *simulation) checkUploadExpiry(u *resumableUpload) error {
 	now, isLate, err := s.getExpiryTime()
-	if err != nil || isLate { // The lag may exceed convergenceTimeout.
+	if err != nil {
 		return err
+	} else if isLate { // The lag may exceed convergenceTimeout.
+		return s.checkExpiryAdvances(now)
 	}
 	if now.Before(u.expireTime) {
 		return fmt.Errorf("the tus upload %s expires at %v, and the index's expiry clock is at %v", u.path, u.expireTime, now)
@@ -85,6 +87,17 @@ func (s *simulation) checkUploadExpiry(u *resumableUpload) error {
 		u.expireTime = expireTime.Add(time.Second)
 	}
 	return fmt.Errorf("the tus upload %s has not expired", u.path)
+}
+
+// checkExpiryAdvances requires that the expiry clock, which has just read startTime, runs at half the speed of real time or more.
+func (s *simulation) checkExpiryAdvances(startTime time.Time) error {
+	const interval = 6 * time.Second
+	s.sleep(interval)
+	now, _, err := s.getExpiryTime()
+	if err == nil && now.Sub(startTime) < interval/2 {
+		return fmt.Errorf("the index's expiry clock has advanced by %v in %v", now.Sub(startTime), interval)
+	}
+	return err
 }
 
 // raceInResumableUpload sends one content from two clients, whose links drop.

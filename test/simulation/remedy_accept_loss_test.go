@@ -37,6 +37,7 @@ func acceptLoss(s *simulation, matches [][]string) error {
 		return err
 	}
 	s.waivePromises(files)
+	s.waiveIndexDeletes(volumes)
 	return s.runAdmin(time.Minute, "accept-loss %s --yes", strings.Join(slices.Sorted(maps.Keys(volumes)), " "))
 }
 

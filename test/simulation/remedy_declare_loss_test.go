@@ -34,7 +34,11 @@ var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.Mus
 const unknownIDReleaseTimeout = 15 * time.Second
 
 // Below cluster version 5 the disks do not list each other, so a rebuild from those cannot tell that it has all. No promise is waived.
+// In a later version, unknown ids that outlast the return of every disk are a violation.
 var _ = register(&remedies, remedy{name: "give up the unknown ids", pattern: regexp.MustCompile(`Unknown volume ids get 503`), priority: 90, apply: func(s *simulation, _ [][]string) error {
+	if !s.round.startsBelowVersion5 && !s.hasLostVolumeDisk() {
+		return errNotApplicable
+	}
 	s.sleep(unknownIDReleaseTimeout)
 	if listing, err := callMetadata(s, protocol.ListFiles, new(protocol.ListFilesRequest)); err != nil || !listing.MayLackVolumes || s.hasFencedDisk() {
 		return errNotApplicable

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/restore"
@@ -19,14 +22,17 @@ import (
 // restoreFaults need no file of the simulation's own.
 var restoreFaults = []string{"crash", "power loss", "power loss of many machines", "graceful shutdown", "pause", "partition", "connection reset", "full disk", "wiped disk", "restored disk", "move", "compaction"}
 
-var finishedRestore = rarePath{name: "a restore under faults"}
+var (
+	finishedRestore = rarePath{name: "a restore under faults"}
+	restoredIndex   = rarePath{name: "the restore of a backup with a name index"}
+)
 
-var _ = register(&rarePaths, finishedRestore)
+var _ = register(&rarePaths, finishedRestore, restoredIndex)
 
-// restoreLastBackup follows the end of the seed's cluster. It omits backups with a name index, which a restore rebuilds on a real disk.
+// restoreLastBackup follows the end of the seed's cluster.
 func (source *simulation) restoreLastBackup() {
 	backup := source.backups.checked
-	if backup == nil || backup.hasIndex || source.hasFailed {
+	if backup == nil || source.hasFailed {
 		return
 	}
 	// The restored cluster forwards reads to the same SeaweedFS, in which deletes have continued since the backup.
@@ -40,16 +46,36 @@ func (source *simulation) restoreLastBackup() {
 	s.monitor.counts, s.filesByKey = map[string]int{}, map[fileKey]*file{}
 	s.startTask(func() {
 		s.startCluster()
-		s.restoreUnderFaults(backup)
+		if backup.hasIndex {
+			s.addIndex(source.index.contentsByETag)
+			s.waitForConvergence()
+		}
+		if s.restoreUnderFaults(backup) {
+			source.monitor.addCount(refusedRestore.getCountName())
+		}
+		s.checkRestoredClassFiles(source, backup)
+		if backup.hasIndex {
+			s.checkRestoredObjects(backup)
+			source.monitor.addCount(restoredIndex.getCountName())
+		}
 		source.monitor.addCount(finishedRestore.getCountName())
 	})
 	s.tasks.Wait()
 	s.stopCluster()
 }
 
-func (s *simulation) restoreUnderFaults(backup *checkedBackup) {
-	objects := targettest.NewMemory(backup.objects)
-	source, err := backup.openSource(objects)
+// restoreUnderFaults damages one backup of two, and replaces the damaged object once the restore has reported it.
+func (s *simulation) restoreUnderFaults(backup *checkedBackup) (hasFoundDamage bool) {
+	stored, damagedName := backup.objects, ""
+	if s.drawOneIn(2) {
+		stored, damagedName = s.damageBackup(stored)
+	}
+	verifyErr := s.verifyBackup(stored)
+	if verifyErr != nil && (damagedName == "" || !reportsDamage(verifyErr)) {
+		s.failf("Restored: the verification of a complete backup returned %v", verifyErr)
+	}
+	objects := targettest.NewMemory(stored)
+	source, err := openBackupSource(objects)
 	if err != nil {
 		s.failf("Restored: %v", err)
 	}
@@ -86,6 +112,15 @@ func (s *simulation) restoreUnderFaults(backup *checkedBackup) {
 			hasFinished, err = restore.Run(ctx, restore.Config{Source: source, Cluster: s.goClient, Volumes: allVolumes})
 		})
 		s.logf("the restore returned %t, %v", hasFinished, err)
+		if reportsDamage(err) {
+			if verifyErr == nil || hasFoundDamage {
+				s.failf("Restored: the backup is intact or has passed its verification, but the restore returned %v", err)
+			}
+			hasFoundDamage = true
+			s.runUnlocked(func() {
+				require.NoError(s.t, objects.Put(context.Background(), damagedName, backup.objects[damagedName]))
+			})
+		}
 		if err == nil && !hasFinished {
 			return errors.New("the restore has not finished")
 		}
@@ -102,6 +137,46 @@ func (s *simulation) restoreUnderFaults(backup *checkedBackup) {
 		return nil
 	})
 	s.waitForConvergence()
+	return hasFoundDamage
+}
+
+// checkRestoredClassFiles requires that each file has kept its content, its privacy and its expiry.
+func (s *simulation) checkRestoredClassFiles(source *simulation, backup *checkedBackup) {
+	s.collections.wrongClockTimes, s.collections.wrongMajorityTime = source.collections.wrongClockTimes, source.collections.wrongMajorityTime
+	for _, original := range backup.classFiles {
+		f := *original
+		f.isGone, f.mayBeLost = false, false
+		s.readWithToken(&f, "", func() bool { return !f.isPrivate })
+		s.collections.files = append(s.collections.files, &f)
+	}
+	s.waitUntilResolved(func() error { return visitInBatches(s, s.collections.files, s.checkClassFile) })
+}
+
+// checkRestoredObjects requires that each read of a restored object could have been one of the source during the backup.
+func (s *simulation) checkRestoredObjects(backup *checkedBackup) {
+	s.createAccessKey()
+	// The history of any other prefix ends with a restore of the index.
+	for _, original := range filterElements(backup.prefixes, func(p *objectPrefix) bool { return p.isChecked }) {
+		p := &objectPrefix{text: original.text, contentETags: original.contentETags}
+		for nameIndex := range namesPerPrefix {
+			s.waitUntilResolved(func() error {
+				if reply := s.getObject(p, nameIndex); !reply.isSuccess() && reply.status != http.StatusNotFound {
+					return errors.New(reply.String())
+				}
+				return nil
+			})
+		}
+		for index := range p.calls {
+			p.calls[index].reply.startTime, p.calls[index].reply.endTime = backup.startTime, backup.endTime
+		}
+		p.calls = append(p.calls, original.calls...)
+		if err := p.checkHistory(); err != nil {
+			s.failf("Restored: with the reads of the restored objects first, %v", err)
+		}
+	}
+	if report := s.auditIndex(); report.LostFileCount > 0 {
+		s.failf("Restored: the audit reports %v", report)
+	}
 }
 
 // readRestoredFile fails the seed after a wrong answer, and returns any other error.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -24,6 +25,8 @@ type round struct {
 	victims []*machine
 	// hasWipedServer limits the round to one lost volume disk. A second one could have the next replica of a volume.
 	hasWipedServer bool
+	// startsBelowVersion5 is set in a disaster round that begins before the finalize.
+	startsBelowVersion5 bool
 	absentServers
 	// endLastingFault checks and ends the round's lasting fault. It is nil without one.
 	endLastingFault func()
@@ -59,6 +62,7 @@ func (s *simulation) runRound(index int) {
 	maxSeverity := s.round.severity
 	if maxSeverity == disaster {
 		maxSeverity = transient
+		s.round.startsBelowVersion5 = s.getClusterVersion() < version.Cluster5
 	}
 	enabled := drawSubset(s, filterElements(available, func(f fault) bool { return f.severity <= maxSeverity }), 2+s.random.IntN(6))
 	if first.severity != disaster {
@@ -192,6 +196,15 @@ func (s *simulation) waitUntilResolved(check func() error) {
 		}
 		s.sleep(time.Second + (harness.GetElapsed()-startTime)/8)
 	}
+}
+
+// getClusterVersion needs a cluster without faults.
+func (s *simulation) getClusterVersion() version.Cluster {
+	members, err := callMetadata(s, protocol.Members, new(protocol.Empty))
+	if err != nil {
+		s.failf("get the cluster version: %v", err)
+	}
+	return version.Cluster(members.ClusterVersion)
 }
 
 func (s *simulation) logState() {

@@ -58,7 +58,8 @@ const maxIdleDuration = 2 * time.Hour
 
 // runSeed runs roundCount rounds, and then more, between idle periods, until minDuration has passed.
 func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duration) (outcome result) {
-	t.Chdir(t.TempDir()) // For the files of admin commands.
+	t.Chdir(t.TempDir())            // For the files of admin commands.
+	t.Setenv("TMPDIR", t.TempDir()) // Two runs of a seed draw the same temporary names.
 	harness.RunBubble(t, seed, func(t *testing.T) {
 		s := &simulation{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 2)), trace: fnv.New64a()}
 		s.monitor.counts, s.filesByKey = map[string]int{}, map[fileKey]*file{}
