@@ -33,10 +33,10 @@ var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.Mus
 // unknownIDReleaseTimeout exceeds the time in which the metadata nodes release skipped ids by themselves.
 const unknownIDReleaseTimeout = 15 * time.Second
 
-// Below cluster version 5 the disks do not list each other, so a rebuild from those cannot tell that it has all. No promise is waived.
-// In a later version, unknown ids that outlast the return of every disk are a violation.
+// A rebuild cannot tell that it has read every disk, so its runbook ends with this declaration. No promise is waived.
+// From cluster version 5 on, the ids that a restart has skipped must be released without it once every disk is back.
 var _ = register(&remedies, remedy{name: "give up the unknown ids", pattern: regexp.MustCompile(`Unknown volume ids get 503`), priority: 90, apply: func(s *simulation, _ [][]string) error {
-	if !s.round.startsBelowVersion5 && !s.hasLostVolumeDisk() {
+	if !s.round.mayBeRebuilt && !s.round.startsBelowVersion5 && !s.hasLostVolumeDisk() {
 		return errNotApplicable
 	}
 	s.sleep(unknownIDReleaseTimeout)

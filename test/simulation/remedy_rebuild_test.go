@@ -44,6 +44,7 @@ func (s *simulation) listNodesToEmpty(refusal string) []*machine {
 }
 
 func (s *simulation) rebuildMetadata() error {
+	s.round.mayBeRebuilt = true
 	var inventory []byte
 	for _, server := range s.listMachines(volumeRole) {
 		inventory = fmt.Appendln(inventory, server)

@@ -27,6 +27,8 @@ type round struct {
 	hasWipedServer bool
 	// startsBelowVersion5 is set in a disaster round that begins before the finalize.
 	startsBelowVersion5 bool
+	// mayBeRebuilt is set before a rebuild, which may take effect although it fails.
+	mayBeRebuilt bool
 	absentServers
 	// endLastingFault checks and ends the round's lasting fault. It is nil without one.
 	endLastingFault func()
