@@ -279,6 +279,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A backup took a waived volume for deleted files](backup-erases-waived-volume.md)
 - [A backup failed on ordinary S3 stores](backup-gives-up-on-s3-store.md)
 - [A backup ignored the history of the name index](backup-ignores-index-history.md)
+- [A backup in an outage omitted readable files, and hid imported ones](backup-in-an-outage-omits-too-much.md)
 - [A backup kept deleted files for good](backup-keeps-unnamed-objects.md)
 - [A backup did not count deleted empty S3 objects](backup-misses-deleted-empty-objects.md)
 - [A backup copied nothing without the archive of the name index](backup-needs-index-archive.md)
@@ -297,7 +298,8 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A volume with two replicas on one server had no outage reads](colocated-replicas-end-outage-reads.md)
 - [`Done.` and `erased up to` passed S3 deletes whose content was on the disks](compact-ignores-deleted-objects.md)
 - [`admin compact` printed `Done.` while a disk had a deleted file, or never exited](compact-overlooks-content.md)
-- [A rebuild with every disk kept its unknown volumes](complete-rebuild-keeps-unknown-volumes.md)
+- [A rebuild with every disk keeps its unknown volumes](complete-rebuild-keeps-unknown-volumes.md)
+- [Concurrent repairs stored a long file several times](concurrent-repairs-fetch-one-file.md)
 - [A limited token probed another collection's private file](conditional-delete-probes-private-file.md)
 - [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
 - [`cors-origins` accepted values that no browser sends](cors-origin-matched-no-browser.md)
@@ -311,6 +313,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
 - [A node of an earlier restore halted the index](earlier-restore-halts-index.md)
 - [An empty flag was taken for an omitted one](empty-flag-published-files.md)
+- [An empty index node followed an earlier bootstrap](empty-node-follows-earlier-bootstrap.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
 - [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
 - [Some encodings failed at every attempt](encodings-that-never-end.md)
@@ -319,6 +322,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
 - [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
 - [A file id got two owners in the index](file-id-gets-two-owners.md)
+- [A running gateway's first write after a restore of the index failed](first-write-after-index-restore.md)
 - [The first S3 write after a long outage of the index failed at once](first-write-after-lease-expiry-failed.md)
 - [Full disks or a maintenance kept deleted files in stripes](full-cluster-keeps-stripe-garbage.md)
 - [Deletes keep failing after full disks have space again](full-disk-deletes-leave-a-backlog.md)
@@ -341,6 +345,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A rollback of the index by its last seconds was undetected](index-rollback-of-last-seconds.md)
 - [One wrong clock and two stopped nodes froze or advanced the index's time](index-time-follows-stale-reports.md)
 - [A write at the end of an index outage was backdated](index-write-is-backdated.md)
+- [A test of the retained journal fails rarely in its setup](journal-test-fails-in-its-setup.md)
 - [A late copy of an admin command undid a later command](late-admin-command-undoes-later-one.md)
 - [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
 - [Limits of the import and the backup that stay](limits-of-direct-requests-and-backups.md)
@@ -360,7 +365,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
 - [One process confirms a setting for two servers](one-process-counts-as-two-servers.md)
-- [The simulation reports an orphan after a waiver (open in the check)](orphan-after-waiver-in-simulation.md)
+- [The simulation reports an orphan after a waiver](orphan-after-waiver-in-simulation.md)
 - [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
 - [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
 - [An outdated metadata node ended a gateway's outage reads](outdated-metadata-node-ends-outage-reads.md)
@@ -371,6 +376,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A gateway could not resume a private download after its token's expiry](private-download-outlasted-its-token.md)
 - [A PUT during a restore replaced saved content](put-during-restore.md)
 - [An assign with `rack` used a rack in maintenance](rack-assign-ignores-maintenance.md)
+- [A rebuild answered 404 for the files of disks that no source listed](rebuild-denies-files-of-unlisted-disks.md)
 - [A rebuild fenced a disk that it had read](rebuild-fences-its-source.md)
 - [A rebuild forgot the removed disks](rebuild-forgets-removed-disks.md)
 - [A rebuild from replaced servers serves deleted files](rebuild-from-replaced-servers.md)
@@ -380,6 +386,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An imported file with a recorded delete was reported as erased](recorded-delete-keeps-imported-file.md)
 - [Redirects led to a server that was cut off from its peers](redirects-led-to-a-cut-off-server.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
+- [The replicas of a file can keep different names or types](replicas-keep-different-names.md)
 - [Unused reservations made empty disks answer 507](reservations-cause-507.md)
 - [A volume server exits after a rebuild](restart-after-rebuild-exits.md)
 - [A restart forgot that a shard was corrupt](restart-forgets-corrupt-shard.md)
@@ -393,6 +400,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A restore took the state of an import volume that the source had lost](restore-took-lost-import-state.md)
 - [A repeated admin command refused the effect of its own steps](resumed-admin-command-is-refused.md)
 - [A replica that is repaired after the seal is never recorded as verified](retained-marks-test-fails-rarely.md)
+- [The check before a retired replica's erasure ignored `repair-rate`](retired-comparison-ignored-repair-rate.md)
 - [A retry turned an applied write into 401](retry-turned-applied-write-into-401.md)
 - [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
 - [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
@@ -408,6 +416,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
 - [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
+- [A second rebuild completed a partly restored volume](second-rebuild-completes-restored-volume.md)
 - [The simulated operator deletes files instead of declaring a loss](simulated-deletes-delay-remedies.md)
 - [The simulation renews the tus upload whose expiry it awaits](simulated-head-renews-tus-upload.md)
 - [Three seeds failed through the simulation itself](simulation-seeds-of-0.4.1.md)
@@ -422,6 +431,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [`smalti stat` failed during outage reads](stat-fails-during-outage-reads.md)
 - [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
 - [Two runbooks left a failing index and a healthy status](status-hides-failing-index.md)
+- [The status was healthy while the audit log refused all deletes](status-ignores-audit-log.md)
 - [The status page contradicted the command and itself](status-page-contradictions.md)
 - [Stripes that no longer fitted the racks stayed forever](stripes-outlast-their-topology.md)
 - [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
@@ -435,6 +445,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A repeated tus upload succeeded with the id of a deleted file](tus-returned-a-deleted-file.md)
 - [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
 - [One unavailable volume kept a backup from completing](unavailable-volume-stops-backup.md)
+- [The status did not say that skipped ids wait for a removed disk](unknown-ids-omit-removed-disks.md)
 - [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
 - [Upgraded gateways starved one of 0.4.0](upgraded-gateways-starve-old-gateway.md)

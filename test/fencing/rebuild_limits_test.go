@@ -132,7 +132,7 @@ func TestRebuildWithEveryDiskBeforeTheFinalizeLacksNoVolume(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.waitForOnlyStatus(http.StatusOK, id)
 		mayLackVolumes := c.mayLackVolumes()
-		knownbug.ExpectFailure(c.t, "A rebuild from disks below cluster version 5 keeps unknown volume ids", "Should be false", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "Every rebuild keeps unknown volume ids", "Should be false", func(t require.TestingT) {
 			require.False(t, mayLackVolumes)
 		})
 	})
