@@ -289,3 +289,26 @@ func TestMapThatIsDamagedDuringARestoreIsNotReferenced(t *testing.T) {
 	restored.importNeedles(true, listNeedles(2)...)
 	restored.requireNeedles(nil, listNeedles(2)...)
 }
+
+func TestFilesOfASkippedSegmentDoNotCountAsImported(t *testing.T) {
+	t.Parallel()
+	s, objects, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), listNeedles(2)
+	s.importNeedles(false, needles[0])
+	firstPart := s.lookUpImport().Parts[0].Volume
+	s.RunCommand("admin", "seal", fmt.Sprint(firstPart), "--immediate")
+	s.importNeedles(true, needles[1])
+	source := s.backUpTo(objects)
+	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(firstPart))
+	require.NoError(t, err)
+	failReads(objects, volume.Segments[0].Name)
+
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, true))
+	for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+		require.Len(t, restored.lookUpImport().Parts, 2, "the drop of the empty import volume would count as the delete of its file")
+	}
+	session, err := importclient.New(restored.store).Open(t.Context(), importedVolume, importclient.Options{Owner: "test"})
+	require.NoError(t, err)
+	defer session.Close()
+	require.Equal(t, 1, session.CountMissingFiles())
+}

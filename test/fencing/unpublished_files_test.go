@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
@@ -62,5 +63,25 @@ func TestInspectionKeepsTheFilesOfARunningPass(t *testing.T) {
 			entry, isFound := snapshot.Find(index + 2)
 			require.True(c.t, isFound && entry.State == importclient.Live, "key %d", index+2)
 		}
+	})
+}
+
+func TestUnpublishedFileIsErasedWithoutARecordedDelete(t *testing.T) {
+	simulateWith(t, 1, threeServers, shortDeadlineOptions, func(c *cluster, _ []*server) {
+		const published, unpublished = "the published content", "the content of the killed pass"
+		c.startMigration()
+		store := c.startClient()
+		session, err := importclient.New(store).Open(c.t.Context(), sourceWithoutPart, importclient.Options{Owner: "test"})
+		require.NoError(c.t, err)
+		defer session.Close()
+		c.saveInPass(session, 2, published)
+		require.NoError(c.t, session.Commit(c.t.Context(), importclient.CommitOptions{Switch: true}))
+		c.saveInPass(session, 2, unpublished)
+		store.Close()
+		require.NoError(c.t, c.startClient().Delete(c.t.Context(), fileid.Needle{Volume: sourceWithoutPart, Key: 2}.String()))
+		deleteTime := time.Now()
+		c.waitUntil("the status reports the erasure", func() bool { return c.isErasureReported(deleteTime) })
+		require.Zero(c.t, c.countCopies(published))
+		require.Zero(c.t, c.countCopies(unpublished))
 	})
 }

@@ -378,6 +378,16 @@ func (m *ImportPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.HasLostStripe {
+		i--
+		if m.HasLostStripe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsLost {
 		i--
 		if m.IsLost {
@@ -1033,6 +1043,9 @@ func (m *ImportPart) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextKey))
 	}
 	if m.IsLost {
+		n += 2
+	}
+	if m.HasLostStripe {
 		n += 2
 	}
 	if len(m.ExpiryMarks) > 0 {
@@ -2193,6 +2206,26 @@ func (m *ImportPart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostStripe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostStripe = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)
@@ -4346,6 +4379,26 @@ func (m *ImportPart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostStripe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostStripe = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)

@@ -208,6 +208,8 @@ type VolumeWaiver struct {
 	DisputedFileCount uint32 `protobuf:"varint,7,opt,name=disputed_file_count,json=disputedFileCount,proto3" json:"disputed_file_count,omitempty"`
 	// The volume is a part of an imported one.
 	IsImported bool `protobuf:"varint,8,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	// Its replicas have not confirmed the volume since a restart or a rebuild, so an importer is refused.
+	IsUnconfirmed bool `protobuf:"varint,71,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// Too few shards remain to decode the volume's stripe, so the waiver returns its readable files to full replicas.
 	RetiresStripe bool `protobuf:"varint,70,opt,name=retires_stripe,json=retiresStripe,proto3" json:"retires_stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -300,6 +302,13 @@ func (x *VolumeWaiver) GetIsImported() bool {
 	return false
 }
 
+func (x *VolumeWaiver) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 func (x *VolumeWaiver) GetRetiresStripe() bool {
 	if x != nil {
 		return x.RetiresStripe
@@ -319,7 +328,7 @@ const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
 	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guard\"E\n" +
 	"\n" +
 	"WaiverPlan\x127\n" +
-	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeWaiverR\avolumes\"\x8e\x03\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeWaiverR\avolumes\"\xb5\x03\n" +
 	"\fVolumeWaiver\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12<\n" +
@@ -330,6 +339,7 @@ const file_internal_cluster_protocol_waiver_proto_rawDesc = "" +
 	"\x13disputed_file_count\x18\a \x01(\rR\x11disputedFileCount\x12\x1f\n" +
 	"\vis_imported\x18\b \x01(\bR\n" +
 	"isImported\x12%\n" +
+	"\x0eis_unconfirmed\x18G \x01(\bR\risUnconfirmed\x12%\n" +
 	"\x0eretires_stripe\x18F \x01(\bR\rretiresStripe\"3\n" +
 	"\x06Action\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +

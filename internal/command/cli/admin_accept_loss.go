@@ -142,7 +142,11 @@ func describeWaiver(waiver *protocol.VolumeWaiver) (text string) {
 	case protocol.VolumeWaiver_DROP:
 		if text = "drop the volume, so that all its files get 404"; waiver.IsImported {
 			text += "; it is an import volume, so the import is suspended if recorded deletes go with it"
-			text += `; if SeaweedFS still has its files, run "smalti import" first, which cannot copy them afterwards`
+			if waiver.IsUnconfirmed {
+				text += "; no pass can copy its files again after the cutover, since the metadata may lack their deletes, so keep them at SeaweedFS"
+			} else {
+				text += `; if SeaweedFS still has its files, run "smalti import" first, which cannot copy them afterwards`
+			}
 		}
 	}
 	return text

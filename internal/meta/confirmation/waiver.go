@@ -89,7 +89,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	survivingShardCount := s.config.State.NewShardCounter(s.isMemberUndeclared).CountShards(status.Volume)
 	waiver := &protocol.VolumeWaiver{
 		Volume: id, State: readState.String(), LiveFileCount: status.LiveCount, LostReplicas: s.listAddresses(status.Volume, isLost),
-		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil,
+		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil, IsUnconfirmed: !s.IsVolumeConfirmed(id),
 	}
 	waiver.RetiresStripe = s.lacksShards(status.Volume, survivingShardCount)
 	change := &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, Volume: id, Epoch: status.Epoch}

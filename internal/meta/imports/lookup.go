@@ -32,7 +32,7 @@ func (s *Service) serveLookupImport(ctx context.Context, request *protocol.Looku
 	}
 	for _, part := range response.Parts {
 		if request.IncludesBitmaps {
-			part.IsLost = s.isPartLost(part.Volume)
+			part.IsLost, part.HasLostStripe = s.isPartLost(part.Volume), s.hasLostStripe(part.Volume)
 			states, _ := s.config.State.GetFileStates(part.Volume, 0) // An import volume that was just dropped has no files.
 			part.Committed, part.Deleted, part.ExpiryMarks = states.GetCommitted(), states.GetDeleted(), states.GetVolume().GetExpiryMarks()
 		}
@@ -56,6 +56,20 @@ func (s *Service) isPartLost(id uint32) bool {
 	return part != nil && part.Stripe == nil && !slices.ContainsFunc(part.Replicas, func(replica metadata.ReplicaPlacement) bool {
 		return !s.config.State.IsDiskLost(replica.Server, replica.Disk)
 	})
+}
+
+// hasLostStripe returns protocol.ImportPart.HasLostStripe.
+func (s *Service) hasLostStripe(id uint32) bool {
+	state := s.config.State
+	part := state.Volume(id)
+	if part == nil || part.Stripe == nil {
+		return false
+	}
+	counter := state.NewShardCounter(func(member metadata.ShardMember) bool { return !state.IsDiskLost(member.Server, member.Disk) })
+	hasFullReplica := slices.ContainsFunc(part.Replicas, func(replica metadata.ReplicaPlacement) bool {
+		return !replica.IsIndex && replica.IsVoter() && !state.IsDiskLost(replica.Server, replica.Disk)
+	})
+	return !hasFullReplica && !replicaset.CanDecode(counter.CountShards(part), part.Stripe.Group.Code.DataCount)
 }
 
 func (s *Service) addRecordedDeletes(request *protocol.LookupImportRequest, response *protocol.LookupImportResponse) error {

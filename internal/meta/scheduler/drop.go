@@ -1,5 +1,7 @@
 package scheduler
 
+import "github.com/mosaic-lens/smalti/internal/cluster/fileid"
+
 // canRecordDrop reports whether the available replicas are a drop quorum, or the volume has no tombstone to record.
 func (v *volumePlanner) canRecordDrop() bool {
 	return v.CommittedCount == 0 || v.ReplicaSet().HasDropQuorum(func(index int) bool { return v.getDisk(v.Replicas[index]).isAvailable() })
@@ -15,4 +17,10 @@ func (v *volumePlanner) isAbandoned() bool {
 		}
 	}
 	return v.CommittedCount == 0 && !v.MayLackFiles && !v.KeepsUncommitted
+}
+
+// mayLackImportedFiles reports whether a map may name files of the volume that a restore has skipped. An importer would take the drop for their delete.
+func (v *volumePlanner) mayLackImportedFiles() bool {
+	hasRestoredKeyLimit := v.NextKey == fileid.KeyLimit-1
+	return v.Import != nil && hasRestoredKeyLimit && !v.state.GetImportPhase().IsFinished()
 }

@@ -64,7 +64,7 @@ type volumePlanner struct {
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
 	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && (!v.mayHaveUncommittedFiles() || v.isAbandoned()) && !p.settings.CompactionPaused &&
-		!p.state.IsRestoring() {
+		!p.state.IsRestoring() && !v.mayLackImportedFiles() {
 		if v.isUploading() || v.hasDetachedUpload(v.ID) || !v.canRecordDrop() {
 			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)

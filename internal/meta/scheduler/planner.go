@@ -195,7 +195,7 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 		p.addEncoding(status.Volume, pending.EncoderReplica, pending.VerifierReplica, p.listMemberDisks(pending.Group.Members), pending.ShardBytes)
 	}
 	if status.Stripe != nil && status.Stripe.IsRetiring {
-		p.stripes.retiringCount++
+		p.stripes.addRetirement(status)
 	}
 	for index, replica := range status.Replicas {
 		d, sizeBytes := p.getDisk(replica), status.Statuses[index].SizeBytes

@@ -30,9 +30,14 @@ func (v *volumePlanner) planRetirement() (isRetired bool) {
 	if v.isPopular(2) {
 		coolingStart = v.stripes.now.Add(max(minPopularReplicaTime-v.config.EncodeAfter, 0))
 	}
-	v.stripes.retiringCount++
+	v.stripes.addRetirement(v.VolumeStatus)
 	v.addStripeChange(metadata.VolumeChange_RETIRE_STRIPE, &metadata.StripeChange{TimeUnix: coolingStart.Unix()})
 	return true
+}
+
+func (s *stripeView) addRetirement(status metadata.VolumeStatus) {
+	s.retiringCount++
+	s.retiringBytes += GetStripeLiveBytes(status)
 }
 
 // needsFullReplicas reports whether the active stripe cannot regain all its shards, or has only deleted files in a volume that must not be dropped.
@@ -80,8 +85,9 @@ func (v *volumePlanner) admitsRetirement() bool {
 }
 
 // hasRoomForFullReplicas reports whether three reachable disks can take the volume, so that it survives the loss of a domain, and keep space for uploads.
+// A retirement chooses its disks one move at a time, so each disk must have room for the running ones too.
 func (v *volumePlanner) hasRoomForFullReplicas() bool {
-	sizeBytes := v.getReplicaSize(false)
+	sizeBytes := v.getReplicaSize(false) + v.stripes.retiringBytes
 	disks := v.extendCopyset(nil, func(d *disk) bool {
 		return d.canTakeMove(sizeBytes) && d.staysBelowFallbackUtilization(sizeBytes) && !v.unidentifiedServers[d.server.ID]
 	})

@@ -27,6 +27,8 @@ type stripeView struct {
 	encoders, verifiers map[uint32]bool
 	serverCount         int
 	retiringCount       int
+	// retiringBytes is the size of one full replica of each retiring volume.
+	retiringBytes uint64
 	// coolingCount counts the volumes of this round that need a START_COOLING.
 	coolingCount int
 }

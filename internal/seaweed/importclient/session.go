@@ -61,7 +61,9 @@ type Session struct {
 	tombstones tombstones
 	// lostParts are those with ImportPart.IsLost when the session was opened. tombstones has all their deletes.
 	lostParts []uint32
-	progress  []byte
+	// missingFiles has the files that the map named, and that the cluster lacked outside of lostParts, when the session was opened.
+	missingFiles map[uint64]bool
+	progress     []byte
 	// isSwitched is set from the start of the commit that switches the volume.
 	isSwitched bool
 	isDirty    bool
@@ -114,6 +116,7 @@ func (s *Session) load(ctx context.Context) error {
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
 	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
 	s.loadExpiries(response.Parts)
+	s.missingFiles = findMissingFiles(s.entries, response.Parts)
 	for _, part := range response.Parts {
 		if part.IsLost {
 			s.lostParts = append(s.lostParts, part.Volume)

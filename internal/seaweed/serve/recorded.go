@@ -18,14 +18,18 @@ type appliedDeletes struct {
 }
 
 // DeleteRecordedFiles returns nil once each file of source has a tombstone if its delete was recorded before the call.
-// Nothing serves such a file, but only a tombstone makes its bytes garbage.
+// Nothing serves such a file, but only a tombstone makes its bytes garbage. That includes the unpublished overwrite of a deleted file.
 func (s *Service) DeleteRecordedFiles(ctx context.Context, source uint32) error {
 	response, err := s.lookUpImport(ctx, &protocol.LookupImportRequest{Source: source, IncludesBitmaps: true, ReadsArchives: true})
-	if state := response.GetState(); err != nil || len(state.GetDeletedKeys()) == 0 && state.GetArchiveCount() == 0 {
+	if err != nil {
 		return err
 	}
-	if err := s.deleteRecordedMappedFiles(ctx, response); err != nil {
-		return err
+	if state := response.GetState(); len(state.GetDeletedKeys()) > 0 || state.GetArchiveCount() > 0 {
+		if err := s.deleteRecordedMappedFiles(ctx, response); err != nil {
+			return err
+		}
+	} else if !state.GetIsSwitched() {
+		return nil // Before the cutover, every delete is recorded.
 	}
 	return s.deleteUnpublishedFiles(ctx, response)
 }

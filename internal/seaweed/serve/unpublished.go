@@ -14,7 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
-// Only its importer knows the id of a file that no map names, so any recorded delete may be that of such a file.
+// Only its importer knows the id of a file that no map names, so any recorded delete, or tombstone after the cutover, may be for its id.
 
 // checkedFiles identifies a state in which the map names every live file. Within a log, the committed files of a part only grow.
 type checkedFiles struct {

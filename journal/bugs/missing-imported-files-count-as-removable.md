@@ -1,0 +1,10 @@
+# A pass reported `isRemovable` although the cluster lacked files
+
+- **Found by:** a model tester of backups, by reading.
+- **Symptom:** After a cutover, files that `restore --skip-damaged` had skipped, or that were in a lost stripe, counted as imported.
+  After a restart of the majority, `accept-loss` advised a pass that was refused.
+- **Cause:** A pass checked only for lost replicas. A restored import volume without files was dropped, which counts as the delete of its files, also before the cutover.
+- **Fix:** A pass counts the mapped files without a commit or in a lost stripe, warns, and withholds `isRemovable`. It does not copy them, since a delete may still reach the old file.
+  A restored import volume is kept until the import is finished. The plan advises a pass only for a confirmed volume.
+- **Test:** `TestFilesOfASkippedSegmentDoNotCountAsImported`, `TestFilesOfALostStripeAreMissing`, `TestWaiverPlanAdvisesAnImportOnlyIfThatIsPossible`.
+- **Cost:** One scan of the map in each pass; not measured.
