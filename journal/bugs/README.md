@@ -356,6 +356,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
 - [A maintenance blocked `ok-to-stop` during a conversion](maintenance-blocks-ok-to-stop.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
+- [A pass reported `isRemovable` although the cluster lacked files](missing-imported-files-count-as-removable.md)
 - [A new volume gets a replica on a fenced disk](new-volume-on-fenced-disk.md)
 - [`restore-points --newest` printed a point before a lost file](newest-restore-point-ignores-gap.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
@@ -365,6 +366,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
 - [One process confirms a setting for two servers](one-process-counts-as-two-servers.md)
+- [A delete after the cutover kept the unpublished overwrite of its file](ordinary-delete-keeps-unpublished-file.md)
 - [The simulation reports an orphan after a waiver](orphan-after-waiver-in-simulation.md)
 - [The orphan clean-up deleted finished tus uploads](orphan-list-had-tus-uploads.md)
 - [Outage reads went on after a rebuild had returned](outage-reads-outlast-a-rebuild.md)
@@ -401,6 +403,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A repeated admin command refused the effect of its own steps](resumed-admin-command-is-refused.md)
 - [A replica that is repaired after the seal is never recorded as verified](retained-marks-test-fails-rarely.md)
 - [The check before a retired replica's erasure ignored `repair-rate`](retired-comparison-ignored-repair-rate.md)
+- [Concurrent retirements overfilled a small second rack](retirements-overfill-a-small-rack.md)
 - [A retry turned an applied write into 401](retry-turned-applied-write-into-401.md)
 - [An empty or rolled-back index served as if it were current](rolled-back-index-serves.md)
 - [A conditional multipart upload replaced the object that it should protect](s3-creation-dropped-its-condition.md)
