@@ -64,3 +64,29 @@ func TestFileWhoseHoldersAreLostNamesTheCommandsThatEndItsRefusal(t *testing.T) 
 		c.expectEverywhere(http.StatusOK, keptID, keptID)
 	})
 }
+
+// The held bit of servers[1] proves nothing, since its catalog lacks its last registration. So the absent disk is the only holder.
+func TestRefusalOfAFileWhoseHoldersAreLostNamesTheSalvageOfUnprovenCopies(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed content")
+		failedDisks := c.powerOff(servers[0])
+		c.sleepPastTick() // The next tick syncs the commit mark.
+		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved content")
+		unmarkedDisks := c.powerOff(servers[1])
+		c.startReady(servers[1].address, copyDisks(unmarkedDisks...)...)
+		time.Sleep(time.Second)
+		c.powerOffAll()
+		c.wipeMetadataNodes(1, 2)
+		c.restartAll(servers[:2], [][]disk{failedDisks, unmarkedDisks})
+		c.recoverMetadata()
+		c.acceptLoss(id)
+		time.Sleep(repairTime)
+
+		require.Equal(c.t, 1, c.countCopies("saved content"))
+		require.Equal(c.t, []string{id}, c.listFilesWithoutHolder())
+		c.expectEverywhere(http.StatusServiceUnavailable, id, "a remaining replica may have an unproven copy, which smalti salvage exports")
+	})
+}

@@ -87,7 +87,10 @@ func (r Reader) OpenRemote(ctx context.Context, key uint32, record *protocol.Fil
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; a copy without proof is served once all replicas answer with equal copies; %s; "+
 			"if the copies differ, delete the file with smalti rm", err, readstate.DescribeWaiver(r.VolumeID()))
 	case len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
-		return nil, rpc.Errorf(rpc.Unavailable, "%w; only lost disks had this file, and the repair of its volume waits until you delete it with smalti rm", err)
+		// A rebuild drops the held bit of a disk that may be an outdated copy, so a replica that is no holder may have the saved content.
+		return nil, rpc.Errorf(rpc.Unavailable, "%w; according to the metadata, only lost disks had this file; "+
+			"a remaining replica may have an unproven copy, which smalti salvage exports; "+
+			"the repair of the volume waits until you delete the file with smalti rm, which erases such a copy", err)
 	case r.Volume().IsWaived:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; if every remaining replica has answered, only lost disks had this file: delete it with smalti rm; %s", err, readstate.DescribeWaiver(r.VolumeID()))
 	default:
