@@ -18,7 +18,7 @@ The absent replica kept its held bit and became the only holder. The refusal ass
 `smalti ls --without-holder` lists it after the waiver.
 
 **Fix.** The refusal says that a remaining replica may have an unproven copy, that `smalti salvage` exports it, and that the delete erases it.
-The simulation accepts it only after a disaster in the round of the upload, if the copies differ and a disk still has the saved content.
+The 503 itself is an open bug, so a seed that meets it fails. An excuse for it in the simulation was withdrawn, since a second model's review found it weaker.
 
 **Not tried.** Trusting a held bit if the same node's report has no later token than the disk. A node can apply a successor's commits before its registration ([fencing](../fencing.md)),
 so an outdated copy with a failed upload could leave the same evidence. Dropping the absent replica's held bit would lose the proof that a rebuild with that disk may need.

@@ -34,9 +34,6 @@ var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: 
 // undecidedText is in the refusal of a file whose content a rebuild could not prove.
 const undecidedText = "a copy without proof"
 
-// lostHoldersText is in the refusal of a file whose holders are all lost.
-const lostHoldersText = "a remaining replica may have an unproven copy"
-
 // forgetVerifiedFiles makes the next check read every file again.
 func (s *simulation) forgetVerifiedFiles() {
 	for _, f := range s.files {
@@ -52,7 +49,7 @@ func (s *simulation) forgetVerifiedFiles() {
 func (s *simulation) resolveUndecidedFile(refusal *answer) {
 	f := refusal.file
 	// A rebuild cannot tell which of competing contents was saved, if the outage preceded the commit mark.
-	mayLackMark := f.savedRound == s.round && s.round.severity == disaster && s.reportsUnprovenCopy(refusal) && s.hasDifferingCopies(f)
+	mayLackMark := f.savedRound == s.round && s.round.severity == disaster && strings.Contains(refusal.errorText, undecidedText) && s.hasDifferingCopies(f)
 	if isNeeded := f.savedContent != nil && !f.mayBeDeleted && !mayLackMark; isNeeded || !strings.Contains(refusal.errorText, "smalti rm") {
 		return
 	}
@@ -62,15 +59,6 @@ func (s *simulation) resolveUndecidedFile(refusal *answer) {
 	} else if members, err := callMetadata(s, protocol.Members, new(protocol.Empty)); err == nil && version.Cluster(members.ClusterVersion) < version.Cluster4 {
 		_ = s.runAdmin(10*time.Second, "finalize") // The next refusal repeats it.
 	}
-}
-
-// reportsUnprovenCopy reports whether refusal is for a lack of proof. If its holders are lost, a disk must still have the saved content.
-func (s *simulation) reportsUnprovenCopy(refusal *answer) bool {
-	if strings.Contains(refusal.errorText, lostHoldersText) {
-		saved := refusal.file.savedContent
-		return saved != nil && len(s.scanDisks()[saved.serial]) > 0
-	}
-	return strings.Contains(refusal.errorText, undecidedText)
 }
 
 // countVotersWithCopy returns the number of initial voters, removed or not, whose disks have a content that was sent to f.
