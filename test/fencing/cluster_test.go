@@ -132,6 +132,17 @@ func simulateWith(t *testing.T, seed uint64, diskCounts []int, options options, 
 	})
 }
 
+// assignToken stands for a token of the scope assign.
+const assignToken = "assign"
+
+// authorizeConnection grants the role of a node to every connection without assignToken.
+func authorizeConnection(request *http.Request) (rpc.Grant, error) {
+	if auth.GetToken(request) == assignToken {
+		return rpc.Grant{Role: rpc.RoleAssigner}, nil
+	}
+	return rpc.Grant{Role: rpc.RoleNode}, nil
+}
+
 func (c *cluster) startProcess(address string, newService func(node.Environment) (node.Service, error)) *process {
 	p, registry, logger := &process{endpoint: c.network.listen(address)}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	if *showsLogs {
@@ -139,7 +150,7 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 	}
 	p.environment = node.Environment{
 		Logger: logger, Metrics: registry, Gatherer: registry, Auth: new(auth.Authority), Version: new(version.Active),
-		RPC:   rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
+		RPC:   rpc.NewServer(clusterID, authorizeConnection),
 		Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: p.connect}), HTTP: p.NewHTTPClient(),
 		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
 	}

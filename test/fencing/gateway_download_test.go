@@ -16,10 +16,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/process/node"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // downloadPrivateFile reads a file through a gateway, whose connections to the volume servers are reset after 20 s.
-func (c *cluster) downloadPrivateFile(tokenLifetime time.Duration) error {
+func (c *cluster) downloadPrivateFile(tokenLifetime time.Duration, gatewayToken string) error {
 	const gatewayAddress, fileSize, receiveWindowBytes = "gateway:1", 4 << 20, 64 << 10
 	readKey := collection.GenerateReadKey()
 	_, err := protocol.ConfigureCollection.Call(c.t.Context(), c.admin,
@@ -39,7 +40,8 @@ func (c *cluster) downloadPrivateFile(tokenLifetime time.Duration) error {
 	}
 	c.startProcess(gatewayAddress, func(environment node.Environment) (node.Service, error) {
 		environment.SourceAddress = upstream.Endpoint
-		return gateway.New(gateway.Config{Client: client.Config{Addresses: c.metadataAddresses, SpoolLimit: -1}, Address: gatewayAddress, MemoryLimit: 64 << 20}, environment)
+		clientConfig := client.Config{Addresses: c.metadataAddresses, Token: gatewayToken, SpoolLimit: -1}
+		return gateway.New(gateway.Config{Client: clientConfig, Address: gatewayAddress, MemoryLimit: 64 << 20}, environment)
 	})
 	token := collection.SignReadToken(readKey, collection.ReadClaims{ID: id, ExpiresAt: time.Now().Add(tokenLifetime)})
 	httpClient := caller.NewHTTPClient()
@@ -59,9 +61,19 @@ func (c *cluster) downloadPrivateFile(tokenLifetime time.Duration) error {
 }
 
 func TestGatewayResumesAPrivateDownload(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(time.Hour)) })
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(time.Hour, "")) })
 }
 
 func TestGatewayResumesAPrivateDownloadAfterItsTokenHasExpired(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(5*time.Second)) })
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(5*time.Second, "")) })
+}
+
+func TestGatewayWithoutAnAPITokenResumesAPrivateDownload(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) { require.NoError(c.t, c.downloadPrivateFile(time.Hour, assignToken)) })
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		err := c.downloadPrivateFile(5*time.Second, assignToken)
+		knownbug.ExpectFailure(c.t, "A gateway cannot resume a private download after its token has expired", "unexpected EOF", func(t require.TestingT) {
+			require.NoError(t, err)
+		})
+	})
 }
