@@ -6,7 +6,7 @@
 
 **Cause.** A dropped volume has no tombstones, and the backup took every drop for the delete of all its files.
 
-**Fix.** The log lists the volumes that were dropped with all disks lost. Their files count as missing. [Where the list may be incomplete](restore-revives-dropped-volume.md), a drop suspends erasure.
+**Fix.** The log lists the volumes that were dropped with all disks lost. Their files count as missing. [Where the list may be incomplete](restore-revives-dropped-volume.md), so do the files of any dropped volume.
 
 **Test.** `TestBackupKeepsTheFilesOfAWaivedVolume`, `TestBackupErasesAVolumeWhoseFilesWereDeleted`.
 

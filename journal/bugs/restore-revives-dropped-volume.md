@@ -6,9 +6,13 @@
 
 **Cause.** [An earlier fix](backup-erases-waived-volume.md) kept the files of a dropped volume live whenever the drop might be a waiver. It did the same for all files of a volume with one missing file.
 
-**Fix.** A drop deletes all files, except for those of a listed waiver, and those that the record lists as missing. Where the list may lack a waiver, erasure is suspended, so nothing is revived or erased.
-A rebuilt log lists waivers before its first backup too. While files are missing, `restore` asks for the deletes since the backup that last read their tombstones.
+**Failed attempt.** Every drop without a listed waiver counted as a delete. A model tester then lost 40 files by a rollback, and by a waiver after a rebuild. The cluster dropped their empty volumes, and the restore omitted all 40 and exited with 0.
 
-**Test.** `TestFilesOfADroppedVolumeStayDeletedAcrossADivergence`, `TestBackupKeepsTheFilesOfAVolumeThatIsWaivedAfterARebuild`, `TestDropDeletesAllButTheMissingFiles`, `TestDropAtClusterVersion4IsUnexplainedAfterALoss`.
+**Fix, in part.** A drop deletes the files that the record does not list as missing, but only if the history is continuous since a backup last read the volume, also during the run. Otherwise the files stay live and count as missing.
+`restore` prints their number, and asks for the deletes since the backup that last read their tombstones. A rebuilt log lists waivers before its first backup too.
 
-**Cost.** A whole restore omits the files of a waiver that the log does not list, which the source answered with 404 too. A bitmap in each record with missing files. Not measured.
+**Open.** The log does not record whether a drop preceded a divergence, so the symptom remains unless `--exclude` lists the files.
+
+**Test.** `TestDropAcrossADivergenceProvesNoDelete`, `TestDropProvesNoDeleteIfTheHistoryDivergesDuringTheBackup`, `TestBackupKeepsTheFilesOfAVolumeThatIsWaivedAfterARebuild`, and those of `internal/backup/capture/drops_test.go`.
+
+**Cost.** A bitmap in each record with missing files. Not measured.

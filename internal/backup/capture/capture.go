@@ -158,6 +158,7 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 	for err == nil && b.needsAnotherRun(manifest, run) {
 		// The next run keeps the copies of this one, and none of its erasures and confirmed losses.
 		run.Id, run.ErasureTimeMs = drawRunID(), 0
+		run.HasUnexplainedDrops = run.HasUnexplainedDrops || manifest.Cluster.GetHasDiverged()
 		if manifest.Omission != "" {
 			b.confirmed, run.IsConfirmed = nil, false
 		}
@@ -169,10 +170,11 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 	return manifest, b.repository.Commit(ctx, manifest)
 }
 
-// needsAnotherRun reports whether run has erased or confirmed something before it found a reason not to.
+// needsAnotherRun reports whether run has erased, confirmed or counted as deleted something before it found a reason not to.
 func (b *backup) needsAnotherRun(manifest *repository.Manifest, run *repository.Run) bool {
 	hasConfirmedWrongly := manifest.Omission != "" && len(b.confirmed) > 0
-	return hasConfirmedWrongly || isErasureSuspended(manifest) && b.erasesFiles(run)
+	hasMisreadDrops := manifest.Cluster.GetHasDiverged() && !run.HasUnexplainedDrops && b.hasDeletesByDrop(manifest)
+	return hasConfirmedWrongly || hasMisreadDrops || isErasureSuspended(manifest) && b.erasesFiles(run)
 }
 
 func (b *backup) buildManifest(ctx context.Context, run *repository.Run, index *indexCopy) (*repository.Manifest, error) {
@@ -205,7 +207,7 @@ func (b *backup) newRun() *repository.Run {
 	hasDiverged := b.start.HasDiverged
 	run := &repository.Run{
 		Id: drawRunID(), IsConfirmed: b.confirmed.hasCause(repository.RefusalCause_MISSING_FILES, "") && !hasDiverged,
-		AcceptsUnavailableVolumes: true,
+		HasUnexplainedDrops: b.hasUnexplainedDrops(), AcceptsUnavailableVolumes: true,
 	}
 	if !hasDiverged && describeOmission(b.start) == "" && len(b.listUnconfirmedCauses()) == 0 {
 		run.ErasureTimeMs = b.start.EarliestTimeMs - b.Retention.Milliseconds()
@@ -270,9 +272,6 @@ func (b *backup) completeManifest(ctx context.Context, manifest *repository.Mani
 	causes := b.listUnconfirmedCauses()
 	if b.start.HasDiverged || end.HasDiverged {
 		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, "the metadata was rebuilt or restored, or a loss was declared")
-	} else if volumeCount := b.countUnexplainedDrops(manifest); volumeCount > 0 {
-		description := fmt.Sprintf("%d volumes were dropped, and cluster version 4 does not record whether by a waiver", volumeCount)
-		causes.addDivergence(manifest, repository.RefusalCause_DIVERGED_METADATA, description)
 	}
 	if causes.addMissingFiles(manifest) {
 		// The cluster has lost the later tombstones of those files too.

@@ -15,19 +15,27 @@ import (
 )
 
 func TestDropAtClusterVersion4IsUnexplainedAfterALoss(t *testing.T) {
-	countDrops := func(previousVersion uint32, lossEpoch uint64) int {
-		previous := &repository.Manifest{
-			Cluster: &protocol.ClusterDescription{ClusterVersion: previousVersion},
-			Volumes: []*repository.VolumeSummary{{Volume: 1, LiveCount: 5}, {Volume: 2, IsDropped: true, DeletedCount: 5}},
+	isUnexplained := func(previousVersion uint32, lossEpoch uint64) bool {
+		b := &backup{
+			previous: &repository.Manifest{Cluster: &protocol.ClusterDescription{ClusterVersion: previousVersion}},
+			start:    &protocol.ClusterDescription{Position: &history.Position{LossEpoch: lossEpoch}},
 		}
-		return (&backup{previous: previous}).countUnexplainedDrops(&repository.Manifest{
-			Cluster: &protocol.ClusterDescription{Position: &history.Position{LossEpoch: lossEpoch}},
-			Volumes: []*repository.VolumeSummary{{Volume: 1, IsDropped: true, DeletedCount: 5}, previous.Volumes[1]},
-		})
+		return b.newRun().HasUnexplainedDrops
 	}
-	require.Equal(t, 1, countDrops(4, 1))
-	require.Zero(t, countDrops(4, 0))
-	require.Zero(t, countDrops(5, 1))
+	require.True(t, isUnexplained(4, 1))
+	require.False(t, isUnexplained(4, 0))
+	require.False(t, isUnexplained(5, 1))
+}
+
+func TestDropIsUnexplainedUntilACompleteBackupFollowsTheDivergence(t *testing.T) {
+	b := &backup{previous: &repository.Manifest{Omission: "a volume is unavailable"}, start: new(protocol.ClusterDescription)}
+	require.False(t, b.newRun().HasUnexplainedDrops)
+	var causes refusal
+	causes.addDivergence(b.previous, repository.RefusalCause_DIVERGED_METADATA, "a rebuild")
+	b.previous.RefusalCauses, b.previous.ErasureRefusal = causes, causes.joinTexts()
+	require.True(t, b.newRun().HasUnexplainedDrops)
+	b.previous.Omission = ""
+	require.False(t, b.newRun().HasUnexplainedDrops)
 }
 
 func TestDropDeletesAllButTheMissingFiles(t *testing.T) {

@@ -77,17 +77,19 @@ func (r *refusal) addMissingFiles(manifest *repository.Manifest) (isAdded bool) 
 	return missingCount > 0
 }
 
-// countUnexplainedDrops counts the volumes of manifest whose drop since the previous backup may be a waiver before cluster version 5.
-func (b *backup) countUnexplainedDrops(manifest *repository.Manifest) (volumeCount int) {
-	if version.Cluster(b.previous.GetCluster().GetClusterVersion()) >= version.Cluster5 || manifest.Cluster.GetPosition().GetLossEpoch() == 0 {
-		return 0
-	}
-	for _, summary := range manifest.Volumes {
-		if summary.IsDropped && summary.DeletedCount > b.previous.FindVolume(summary.Volume).GetDeletedCount() {
-			volumeCount++
-		}
-	}
-	return volumeCount
+// hasUnexplainedDrops reports whether the cluster may have lost files since a backup last read their volume.
+func (b *backup) hasUnexplainedDrops() bool {
+	// An incomplete backup keeps the records of unavailable volumes, which may precede the divergence that it reports.
+	mayPrecedeDivergence := b.previous.GetOmission() != "" && readRefusal(b.previous).hasCause(repository.RefusalCause_DIVERGED_METADATA, "")
+	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
+	return b.start.HasDiverged || mayPrecedeDivergence || mayLackWaivers
+}
+
+// hasDeletesByDrop reports whether a dropped volume of manifest had live files in the previous backup.
+func (b *backup) hasDeletesByDrop(manifest *repository.Manifest) bool {
+	return slices.ContainsFunc(manifest.Volumes, func(summary *repository.VolumeSummary) bool {
+		return summary.IsDropped && b.previous.FindVolume(summary.Volume).GetLiveCount() > 0
+	})
 }
 
 // listRecentDeletes returns those deletes of the previous manifest that still count toward a mass delete.

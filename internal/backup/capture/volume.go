@@ -57,6 +57,9 @@ func (c *rangeCopy) copyVolume(ctx context.Context, id uint32) (err error) {
 	live := bitmap.Bitmap(v.export.Committed).Subtract(v.export.Deleted)
 	// After a waiver or a rollback, such a key may have other content.
 	removed := v.record.Tombstones.Intersect(live)
+	if v.listKeysDeletedByDrop().Count() > 0 {
+		v.progress.markReduced(v.id) // A later run may find a divergence that precedes the drop.
+	}
 	deleted, missingCount := v.recordDeletes(live)
 	deletedCount, err := v.countDeletedFiles(ctx, deleted)
 	if err != nil {
@@ -229,10 +232,10 @@ func (v *volumeCopy) readCurrentMap(ctx context.Context) ([]needlemap.Entry, err
 }
 
 // listKeysDeletedByDrop returns the live keys of a dropped volume, except for those that the cluster is known to have lost.
-// The log can lack the record of a waiver only in the cases that suspend erasure.
+// It returns nil unless the log's history is continuous since the record was written, and has no waiver of the volume.
 func (v *volumeCopy) listKeysDeletedByDrop() bitmap.Bitmap {
 	lacksMissingKeys := v.previous.GetMissingCount() > 0 && v.record.MissingKeys.Count() == 0 // As in a record of release 0.4.0.
-	if !v.export.IsDropped || v.export.IsWaived || lacksMissingKeys {
+	if !v.export.IsDropped || v.export.IsWaived || v.run.HasUnexplainedDrops || lacksMissingKeys {
 		return nil
 	}
 	return v.record.ListLiveKeys().Subtract(v.record.MissingKeys)

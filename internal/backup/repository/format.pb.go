@@ -1021,6 +1021,8 @@ type Run struct {
 	ErasureTimeMs int64 `protobuf:"varint,2,opt,name=erasure_time_ms,json=erasureTimeMs,proto3" json:"erasure_time_ms,omitempty"`
 	// The operator has confirmed the files that the previous manifest counts as missing.
 	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// A drop since the previous manifest may follow a loss of the volume's files, so it proves no delete.
+	HasUnexplainedDrops bool `protobuf:"varint,4,opt,name=has_unexplained_drops,json=hasUnexplainedDrops,proto3" json:"has_unexplained_drops,omitempty"`
 	// The coordinator reads RangeResult.unavailable_volumes. Release 0.4.0 does not, so its other hosts must fail instead.
 	AcceptsUnavailableVolumes bool `protobuf:"varint,5,opt,name=accepts_unavailable_volumes,json=acceptsUnavailableVolumes,proto3" json:"accepts_unavailable_volumes,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -1074,6 +1076,13 @@ func (x *Run) GetErasureTimeMs() int64 {
 func (x *Run) GetIsConfirmed() bool {
 	if x != nil {
 		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *Run) GetHasUnexplainedDrops() bool {
+	if x != nil {
+		return x.HasUnexplainedDrops
 	}
 	return false
 }
@@ -1395,12 +1404,13 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06object\x12,\n" +
 	"\x12superseded_time_ms\x18\x03 \x01(\x03R\x10supersededTimeMs\x12\"\n" +
 	"\radded_time_ms\x18\x04 \x01(\x03R\vaddedTimeMs\x12\x1b\n" +
-	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\xa6\x01\n" +
+	"\tsource_id\x18\x05 \x01(\tR\bsourceId\"\xd4\x01\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0ferasure_time_ms\x18\x02 \x01(\x03R\rerasureTimeMs\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12>\n" +
-	"\x1baccepts_unavailable_volumes\x18\x05 \x01(\bR\x19acceptsUnavailableVolumesJ\x04\b\x04\x10\x05\"\xbe\x01\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x122\n" +
+	"\x15has_unexplained_drops\x18\x04 \x01(\bR\x13hasUnexplainedDrops\x12>\n" +
+	"\x1baccepts_unavailable_volumes\x18\x05 \x01(\bR\x19acceptsUnavailableVolumes\"\xbe\x01\n" +
 	"\bProgress\x126\n" +
 	"\avolumes\x18\x04 \x03(\v2\x1c.smalti.backup.VolumeSummaryR\avolumes\x129\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1d.smalti.backup.PendingSegmentR\bsegments\x129\n" +

@@ -899,6 +899,16 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
+	if m.HasUnexplainedDrops {
+		i--
+		if m.HasUnexplainedDrops {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsConfirmed {
 		i--
 		if m.IsConfirmed {
@@ -1516,6 +1526,9 @@ func (m *Run) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasureTimeMs))
 	}
 	if m.IsConfirmed {
+		n += 2
+	}
+	if m.HasUnexplainedDrops {
 		n += 2
 	}
 	if m.AcceptsUnavailableVolumes {
@@ -3884,6 +3897,26 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnexplainedDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnexplainedDrops = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUnavailableVolumes", wireType)
@@ -6771,6 +6804,26 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnexplainedDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnexplainedDrops = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUnavailableVolumes", wireType)

@@ -111,6 +111,13 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 	if source.Manifest.OutdatedSinceMs != 0 {
 		loss += fmt.Sprintf("; some volumes or S3 names were unavailable or lost, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
 	}
+	var missingCount uint64
+	for _, summary := range source.Manifest.Volumes {
+		missingCount += summary.MissingCount
+	}
+	if missingCount > 0 {
+		loss += fmt.Sprintf("; %d files are restored that the cluster no longer had, and that may have been either lost or deleted", missingCount)
+	}
 	accessKeys, err := c.selectAccessKeys(source)
 	if err != nil {
 		return err
