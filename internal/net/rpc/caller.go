@@ -65,6 +65,14 @@ func IdentifyCaller(ctx context.Context) (Caller, error) {
 	return Caller{Name: SystemCaller, Role: RoleNode}, nil
 }
 
+type refusalKey struct{}
+
+// GetRefusal returns the Grant.Refusal of a handler's connection, or nil. A handler that checks the role itself must prefer it to its own error.
+func GetRefusal(ctx context.Context) error {
+	refusal, _ := ctx.Value(refusalKey{}).(error)
+	return refusal
+}
+
 // CheckCollection is Caller.CheckCollection for the caller of a request.
 func CheckCollection(ctx context.Context, name string) error {
 	caller, err := IdentifyCaller(ctx)

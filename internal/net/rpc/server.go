@@ -134,6 +134,9 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 	if grant.Credential != nil {
 		ctx = WithCredential(ctx, grant.Credential)
 	}
+	if grant.Refusal != nil {
+		ctx = context.WithValue(ctx, refusalKey{}, grant.Refusal)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, credential: grant.Credential, queue: newSendQueue(), workers: s.workers}

@@ -1,6 +1,7 @@
 package volumeserver
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -50,7 +51,8 @@ func getFrameAccess(ctx context.Context, request *protocol.GetRequest) (readAcce
 	}
 	caller, err := rpc.IdentifyCaller(ctx)
 	if err == nil && caller.Role < rpc.RoleClient {
-		return access, rpc.Errorf(rpc.PermissionDenied, "a reserved collection needs the role %s; the connection has the role %s", rpc.RoleClient, caller.Role)
+		err = rpc.Errorf(rpc.PermissionDenied, "a reserved collection needs the role %s; the connection has the role %s", rpc.RoleClient, caller.Role)
+		return access, cmp.Or(rpc.GetRefusal(ctx), err) // Another replica may accept a token that this server refuses.
 	}
 	return access, err
 }
