@@ -14,6 +14,7 @@ func TestEmptyFlagValueIsRefusedIfItWouldChangePrivacyExpiryOrScope(t *testing.T
 		restore + "--exclude", restore + "--ids", restore + "--collection", restore + "--bucket", restore + "--prefix", restore + "--deleted-since",
 		"admin collection set name --ttl", "admin collection set name --quota", "admin token create name --valid-for",
 		"admin maintenance start --rack", "admin maintenance start --zone", "admin drain server --disk",
+		"admin access-key create --secret-file",
 	} {
 		arguments := strings.Fields(commandLine)
 		for _, value := range []string{"", " "} {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
@@ -20,6 +21,9 @@ func RegisterPathTypes(parser *kong.Kong) error {
 	decodePath := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
 		if text := ctx.Scan.Peek().String(); !utf8.ValidString(text) {
 			return fmt.Errorf("path %q is not UTF-8; releases before 0.3.0 used %q instead", text, string([]rune(text)))
+		}
+		if ctx.Value.Tag.Get("env") == "-" && strings.TrimSpace(ctx.Scan.Peek().String()) == "" {
+			return errors.New("the path is empty; give it a value, or omit the flag") // Its expansion would hide it from CheckEmptyValues.
 		}
 		return expandPath.Decode(ctx, target)
 	})
