@@ -2,6 +2,7 @@ package fencing
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,24 @@ func TestDeletesWaitForTheLeaseAfterAPowerLossOfAllReplicas(t *testing.T) {
 		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
 		time.Sleep(time.Until(endTime))
 		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+	})
+}
+
+func TestStatusNamesTheWaitForTheLease(t *testing.T) {
+	simulateWithLease(t, threeServers, func(c *cluster, _ []*server) {
+		const problem = "refuse deletes until the outage-read-lease"
+		fetchProblems := func() string { return strings.Join(c.fetchOverview().Problems, "\n") }
+		id := c.saveFiles(1)[0]
+		c.restartSite()
+		c.restartMetadataWithStatusPages()
+		servers := c.listServers()
+		c.waitUntilReady(servers...)
+		time.Sleep(4 * time.Second)
+		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
+		require.Regexp(c.t, problem+`.*volume server v1:1 \(\d+s left\)`, fetchProblems())
+		c.waitUntilDeleted(servers[0], id)
+		time.Sleep(4 * time.Second)
+		require.NotContains(c.t, fetchProblems(), problem)
 	})
 }
 

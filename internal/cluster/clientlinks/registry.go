@@ -30,6 +30,8 @@ type Client struct {
 	ReachedIndexNodes []string `json:"reachedIndexNodes,omitempty"`
 	// AuditProblem is why the process cannot write its audit log, or empty.
 	AuditProblem string `json:"auditProblem,omitempty"`
+	// LeaseWaitSeconds is how long a volume server still refuses deletes because of the outage-read-lease of its predecessors.
+	LeaseWaitSeconds uint32 `json:"leaseWaitSeconds,omitempty"`
 
 	reportTime time.Time
 }
@@ -71,6 +73,7 @@ func (r *Registry) addReport(report *protocol.LinkReport, remoteAddress string) 
 	r.clients[report.ProcessId] = Client{
 		ProcessID: report.ProcessId, Description: description, Zone: strings.Clone(report.Zone),
 		ReachedIndexNodes: cloneStrings(report.ReachedIndexNodes), AuditProblem: strings.Clone(report.AuditProblem), reportTime: time.Now(),
+		LeaseWaitSeconds: report.LeaseWaitSeconds,
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type Reporter struct {
 	IsGateway bool
 	// DescribeAuditProblem, unless nil, returns why the process cannot write its audit log, or "".
 	DescribeAuditProblem func() string
+	// GetLeaseWait, unless nil, returns how long deletes still wait for the outage-read-lease of the predecessors of the process.
+	GetLeaseWait func() time.Duration
 }
 
 // Run reports to every metadata node until ctx ends.
@@ -37,6 +39,9 @@ func (r Reporter) Run(ctx context.Context) {
 		report.ReachedIndexNodes = r.pingNodes(ctx, indexAddresses)
 		if r.DescribeAuditProblem != nil {
 			report.AuditProblem = r.DescribeAuditProblem()
+		}
+		if r.GetLeaseWait != nil {
+			report.LeaseWaitSeconds = uint32((r.GetLeaseWait() + time.Second - 1) / time.Second)
 		}
 		if addresses := r.sendReport(ctx, report); r.IsGateway && len(addresses) > 0 {
 			indexAddresses = addresses

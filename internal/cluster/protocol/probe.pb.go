@@ -235,9 +235,11 @@ type LinkReport struct {
 	// The addresses of the index nodes that have just answered a gateway's ping.
 	ReachedIndexNodes []string `protobuf:"bytes,5,rep,name=reached_index_nodes,json=reachedIndexNodes,proto3" json:"reached_index_nodes,omitempty"`
 	// Why the process cannot write its audit log.
-	AuditProblem  string `protobuf:"bytes,6,opt,name=audit_problem,json=auditProblem,proto3" json:"audit_problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AuditProblem string `protobuf:"bytes,6,opt,name=audit_problem,json=auditProblem,proto3" json:"audit_problem,omitempty"`
+	// How long a volume server still refuses deletes because of the outage-read-lease of its predecessors.
+	LeaseWaitSeconds uint32 `protobuf:"varint,7,opt,name=lease_wait_seconds,json=leaseWaitSeconds,proto3" json:"lease_wait_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LinkReport) Reset() {
@@ -312,6 +314,13 @@ func (x *LinkReport) GetAuditProblem() string {
 	return ""
 }
 
+func (x *LinkReport) GetLeaseWaitSeconds() uint32 {
+	if x != nil {
+		return x.LeaseWaitSeconds
+	}
+	return 0
+}
+
 type LinkReportResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IndexAddresses []string               `protobuf:"bytes,1,rep,name=index_addresses,json=indexAddresses,proto3" json:"index_addresses,omitempty"`
@@ -370,7 +379,7 @@ const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
 	"\x14CheckInboundResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xcd\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xfb\x01\n" +
 	"\n" +
 	"LinkReport\x12\x1d\n" +
 	"\n" +
@@ -380,7 +389,8 @@ const file_internal_cluster_protocol_probe_proto_rawDesc = "" +
 	"\n" +
 	"is_gateway\x18\x04 \x01(\bR\tisGateway\x12.\n" +
 	"\x13reached_index_nodes\x18\x05 \x03(\tR\x11reachedIndexNodes\x12#\n" +
-	"\raudit_problem\x18\x06 \x01(\tR\fauditProblem\"=\n" +
+	"\raudit_problem\x18\x06 \x01(\tR\fauditProblem\x12,\n" +
+	"\x12lease_wait_seconds\x18\a \x01(\rR\x10leaseWaitSeconds\"=\n" +
 	"\x12LinkReportResponse\x12'\n" +
 	"\x0findex_addresses\x18\x01 \x03(\tR\x0eindexAddressesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 

@@ -223,6 +223,11 @@ func (m *LinkReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseWaitSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseWaitSeconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.AuditProblem) > 0 {
 		i -= len(m.AuditProblem)
 		copy(dAtA[i:], m.AuditProblem)
@@ -404,6 +409,9 @@ func (m *LinkReport) SizeVT() (n int) {
 	l = len(m.AuditProblem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeaseWaitSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseWaitSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +980,25 @@ func (m *LinkReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AuditProblem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseWaitSeconds", wireType)
+			}
+			m.LeaseWaitSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseWaitSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1645,6 +1672,25 @@ func (m *LinkReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AuditProblem = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseWaitSeconds", wireType)
+			}
+			m.LeaseWaitSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseWaitSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

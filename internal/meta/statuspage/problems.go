@@ -85,6 +85,7 @@ func (o *Overview) findProblems() []string {
 	problems.add(o.Deletes.Level == LevelFailing, Question{"Deletes", o.Deletes}.String())
 	problems.addIndexProblems(o.Index)
 	problems.addAuditProblems(o)
+	problems.addLeaseWaits(o)
 	return problems
 }
 

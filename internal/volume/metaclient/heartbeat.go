@@ -96,6 +96,7 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	checks.Go(func() {
 		clientlinks.Reporter{
 			Metadata: s.metadata.group, Address: s.Address(), Zone: s.config.Location.Zone, DescribeAuditProblem: s.config.DescribeAuditProblem,
+			GetLeaseWait: s.config.GetLeaseWait,
 		}.Run(ctx)
 	})
 	var lastErr error

@@ -33,6 +33,8 @@ type Config struct {
 	GetCertificateExpiry func() int64
 	// DescribeAuditProblem is as in clientlinks.Reporter.
 	DescribeAuditProblem func() string
+	// GetLeaseWait is as in clientlinks.Reporter.
+	GetLeaseWait func() time.Duration
 	// OutageReads lets the replicas of a volume decide reads for each other while the barrier fails.
 	OutageReads bool
 	// OutageReadLease ends those reads that long after the start of the last successful barrier. With 0 they never

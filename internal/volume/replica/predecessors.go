@@ -25,6 +25,8 @@ const (
 	maxFenceCount = 1 << 14
 	// leaseMarginDivisor extends the wait by a fraction of the lease, for clocks that run at different rates.
 	leaseMarginDivisor = 16
+	// fenceReportDelay covers the first fence requests of a replica, which end its wait after an ordinary restart or move.
+	fenceReportDelay = time.Second
 )
 
 type fenceState struct {
@@ -39,9 +41,10 @@ type fenceState struct {
 	tokens map[storage.ReplicaID]uint64
 }
 
-// pendingFence belongs to runFenceRequests.
+// pendingFence belongs to runFenceRequests, except for replica and startTime, which are constant.
 type pendingFence struct {
 	replica     *Replica
+	startTime   time.Time
 	requestTime time.Time
 	interval    time.Duration
 }
@@ -62,7 +65,7 @@ func (m *Manager) startFencing(r *Replica) {
 	r.fenceTime.Store(new(time.Now().Add(lease + lease/leaseMarginDivisor)))
 	m.fences.mutex.Lock()
 	defer m.fences.mutex.Unlock()
-	m.fences.pending = append(m.fences.pending, &pendingFence{replica: r, interval: minFenceInterval})
+	m.fences.pending = append(m.fences.pending, &pendingFence{replica: r, startTime: time.Now(), interval: minFenceInterval})
 	m.fences.wake.Notify()
 }
 
@@ -85,6 +88,17 @@ func (r *Replica) checkPredecessorsFenced() error {
 
 func (m *Manager) countUnfencedReplicas() int {
 	return len(slices.DeleteFunc(m.ListReplicas(), func(r *Replica) bool { return r.getFenceDelay() == 0 }))
+}
+
+// GetLeaseWait returns the longest remaining wait of the replicas that have refused deletes for at least fenceReportDelay, or 0.
+func (m *Manager) GetLeaseWait() time.Duration {
+	var longest time.Duration
+	for _, fence := range m.fences.listPending() {
+		if time.Since(fence.startTime) >= fenceReportDelay {
+			longest = max(longest, fence.replica.getFenceDelay())
+		}
+	}
+	return longest
 }
 
 // runFenceRequests asks the peers of each replica with unfenced predecessors, until one of them has fenced those.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,7 +95,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Rack:     config.Rack, Host: config.Host, MachineID: config.MachineID, MetadataAddresses: config.MetadataAddresses,
 		GetCertificateExpiry: environment.Auth.GetCertificateExpiry, OutageReads: config.OutageReads, OutageReadLease: config.OutageReadLease,
 		Version: environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
-		DescribeAuditProblem: environment.Audit.DescribeProblem,
+		DescribeAuditProblem: environment.Audit.DescribeProblem, GetLeaseWait: func() time.Duration { return s.manager.GetLeaseWait() },
 	})
 	s.manager = replica.NewManager(replica.Config{
 		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks,
