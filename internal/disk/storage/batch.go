@@ -228,7 +228,9 @@ func (b *batch) stageTombstones(keys []uint32) {
 	for part := range slices.Chunk(keys, maxTombstonesPerRecord) {
 		// Without space for the record, the index alone keeps the tombstones.
 		h, payload := encodeTombstones(part)
-		_ = b.stageRecord(h, payload, forMaintenance)
+		if b.stageRecord(h, payload, forMaintenance) != nil {
+			b.replica.unloggedTombstoneCount.Add(int64(len(part)))
+		}
 	}
 }
 

@@ -87,6 +87,7 @@ func (r *ReplicaStore) CompactDownTo(ctx context.Context, throttle Throttle, max
 
 func (c *compaction) run(ctx context.Context) error {
 	r := c.replica
+	unloggedTombstoneCount := r.unloggedTombstoneCount.Load()
 	if err := c.checkSpaceForWriters(); err != nil {
 		return err
 	}
@@ -124,6 +125,7 @@ func (c *compaction) run(ctx context.Context) error {
 		return err
 	}
 	r.isCompacted.Store(true)
+	r.unloggedTombstoneCount.Add(-unloggedTombstoneCount)
 	if err := r.packIndex(); !errors.Is(err, ErrNoSpace) {
 		return err
 	}

@@ -102,3 +102,23 @@ func hasContent(t *testing.T, system vfs.FS, directory string, expected []byte) 
 		return bytes.Contains(content, expected)
 	})
 }
+
+func TestTombstonesThatAFullDiskRefusedDoNotHideGarbage(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	deleted := mustStore(t, r, 0, 40)
+	keys := make([]uint32, 5000)
+	for index := range keys {
+		keys[index] = uint32(index)
+	}
+	memory.SetCapacity(0)
+	r.disk.space.uncheckedBytes = 0 // The next reservation measures the disk.
+	require.NoError(t, r.Delete(keys))
+	require.True(t, hasContent(t, memory, testDirectory, deleted))
+	require.Positive(t, r.GetStats().GarbageBytes)
+
+	memory.SetCapacity(1 << 30)
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.False(t, hasContent(t, memory, testDirectory, deleted))
+	require.Zero(t, r.GetStats().GarbageBytes)
+}

@@ -46,6 +46,8 @@ type ReplicaStore struct {
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
+	// unloggedTombstoneCount is the number of tombstones that found no space in the log since the start of the last finished compaction.
+	unloggedTombstoneCount atomic.Int64
 	// isCompacted is set once this process has finished a compaction, after which the log has every tombstone that GetStats counts.
 	isCompacted    atomic.Bool
 	incomingKeys   sync.Map // Has a *[]uint32 for each TrackIncomingKeys.
@@ -134,7 +136,8 @@ func (r *ReplicaStore) GetStats() Stats {
 	for _, s := range r.segments {
 		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
-	neededBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.countKeptTombstonesLocked())
+	loggedTombstoneCount := max(r.countKeptTombstonesLocked()-int(r.unloggedTombstoneCount.Load()), 0)
+	neededBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes + computeTombstoneBytes(loggedTombstoneCount)
 	garbageBytes := max(logBytes-neededBytes, 0)
 	if r.mayHaveUnneededContentLocked(neededBytes) {
 		garbageBytes = max(garbageBytes, 1)
