@@ -315,6 +315,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An empty flag was taken for an omitted one](empty-flag-published-files.md)
 - [An empty index node followed an earlier bootstrap](empty-node-follows-earlier-bootstrap.md)
 - [boto3 hung after an empty PUT, or reported a refused one as saved](empty-put-lacked-continue.md)
+- [An empty `--secret-file` passed the check for empty values](empty-secret-file.md)
 - [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
 - [Some encodings failed at every attempt](encodings-that-never-end.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
@@ -346,6 +347,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [One wrong clock and two stopped nodes froze or advanced the index's time](index-time-follows-stale-reports.md)
 - [A write at the end of an index outage was backdated](index-write-is-backdated.md)
 - [A test of the retained journal fails rarely in its setup](journal-test-fails-in-its-setup.md)
+- [One volume server without the new token key failed a quarter of the S3 GETs](lagging-key-fails-s3-reads.md)
 - [A late copy of an admin command undid a later command](late-admin-command-undoes-later-one.md)
 - [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
 - [Limits of the import and the backup that stay](limits-of-direct-requests-and-backups.md)
@@ -387,6 +389,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A rebuild put one server in two moves of a volume](rebuild-puts-one-server-in-two-moves.md)
 - [An imported file with a recorded delete was reported as erased](recorded-delete-keeps-imported-file.md)
 - [Redirects led to a server that was cut off from its peers](redirects-led-to-a-cut-off-server.md)
+- [A 503 advised a delete although a remaining disk had the content](refusal-hides-unproven-copy.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
 - [The replicas of a file can keep different names or types](replicas-keep-different-names.md)
 - [Unused reservations made empty disks answer 507](reservations-cause-507.md)
@@ -435,6 +438,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
 - [Two runbooks left a failing index and a healthy status](status-hides-failing-index.md)
 - [The status was healthy while the audit log refused all deletes](status-ignores-audit-log.md)
+- [The status was healthy while deletes waited for the outage-read-lease](status-ignores-outage-read-lease.md)
 - [The status page contradicted the command and itself](status-page-contradictions.md)
 - [Stripes that no longer fitted the racks stayed forever](stripes-outlast-their-topology.md)
 - [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
@@ -451,6 +455,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The status did not say that skipped ids wait for a removed disk](unknown-ids-omit-removed-disks.md)
 - [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
+- [Tombstones that a full disk refused hide deleted files from `erased up to`](unwritten-tombstones-hide-garbage.md)
 - [Upgraded gateways starved one of 0.4.0](upgraded-gateways-starve-old-gateway.md)
 - [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
 - [Uploads that waited for space failed those of other collections](uploads-without-space-filled-the-gateway.md)
