@@ -21,6 +21,6 @@ func (v *volumePlanner) isAbandoned() bool {
 
 // mayLackImportedFiles reports whether a map may name files of the volume that a restore has skipped. An importer would take the drop for their delete.
 func (v *volumePlanner) mayLackImportedFiles() bool {
-	hasRestoredKeyLimit := v.NextKey == fileid.KeyLimit-1
-	return v.Import != nil && hasRestoredKeyLimit && !v.state.GetImportPhase().IsFinished()
+	mayBeRestored := v.NextKey >= fileid.KeyLimit-1 // A rebuild raises it to KeyLimit.
+	return v.Import != nil && mayBeRestored && !v.state.GetImportPhase().IsFinished()
 }
