@@ -8,3 +8,6 @@
   A restored import volume is kept until the import is finished. The plan advises a pass only for a confirmed volume.
 - **Test:** `TestFilesOfASkippedSegmentDoNotCountAsImported`, `TestFilesOfALostStripeAreMissing`, `TestWaiverPlanAdvisesAnImportOnlyIfThatIsPossible`.
 - **Cost:** One scan of the map in each pass; not measured.
+
+**A gap in that fix.** A model tester of the latest fixes rebuilt the restored cluster's metadata before the cutover, and 30 of 40 files got 404. The rebuild raises the key limit by which the scheduler recognized a restored volume.
+Now an empty import volume is kept after a rebuild too, until the import is finished (`TestEmptyImportVolumeIsKeptAfterARestoreOrARebuild`).
