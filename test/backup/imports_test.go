@@ -24,6 +24,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const (
@@ -311,4 +312,9 @@ func TestFilesOfASkippedSegmentDoNotCountAsImported(t *testing.T) {
 	require.NoError(t, err)
 	defer session.Close()
 	require.Equal(t, 1, session.CountMissingFiles())
+	// A pass copies a file that is unchanged at the source only if NeedsCopy selects it.
+	const title = "No pass copies imported files again after a lost stripe or a skipped segment"
+	knownbug.ExpectFailure(t, title, "NeedsCopy omits the file", func(t require.TestingT) {
+		require.True(t, session.NeedsCopy(needles[0].Key), "NeedsCopy omits the file of the skipped segment")
+	})
 }
