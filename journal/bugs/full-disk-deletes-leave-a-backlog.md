@@ -6,8 +6,11 @@
 
 **Cause.** On a full disk, each key got its own task with several syncs under that mutex. A task outlasted the request that had timed out, and each repetition added more, so the queue grew for as long as the disk was full.
 
-**Fix.** The keys of a request share one task and its syncs. A task waits for its turn only as long as its request lasts.
+**First fix.** The keys of a request share one task and its syncs, and a task waits for its turn only as long as its request lasts. That ended the backlog, but not the failures:
+seed 228 then ran into its timeout with 873 waiting tasks. Each request still had its own syncs, so most timed out and were repeated.
 
-**Test.** `TestDeletesOnAFullDiskLeaveNoBacklog`.
+**Fix.** All waiting requests of a replica also share their syncs.
+
+**Tests.** `TestDeletesOnAFullDiskLeaveNoBacklog` and `TestWaitingDeletesOnAFullDiskShareTheirSyncs`.
 
 **Cost.** None on a disk with space, which does not take this path. Not measured otherwise.

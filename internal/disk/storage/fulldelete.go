@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 // ErrNoRecord is the result of PersistDelete for a key that has no durable tombstone, and no file that a recovery could restore.
@@ -12,29 +15,62 @@ var ErrNoRecord = errors.New("the disk has neither the file nor space for its to
 // headerTombstoneID is the upload id of a tombstone record that deletes the key in its header.
 const headerTombstoneID = 1
 
+// deleteGroup has the keys of the calls of PersistDelete that share their syncs.
+type deleteGroup struct {
+	keys bitmap.Bitmap
+	// These are guarded by persistSlot.
+	isFinished     bool
+	err            error
+	recordlessKeys bitmap.Bitmap
+}
+
 // PersistDelete is Delete for a full disk: it makes the tombstones of keys durable within the blocks that are allocated.
 // It fails with ErrNoRecord if the index cannot take a checkpoint, and a key has neither a block entry nor a record to overwrite;
-// the other keys are durable then. Calls take several syncs each, one after the other, so a waiting one ends with ctx.
+// the other keys are durable then. That takes several syncs, so the waiting calls share them, and each ends with its ctx.
 func (r *ReplicaStore) PersistDelete(ctx context.Context, keys ...uint32) error {
+	group := r.joinDeleteGroup(keys)
 	if err := r.persistSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.persistSlot.Release(1)
-	if err := r.Delete(keys); err != nil {
+	if !group.isFinished {
+		r.mutex.Lock()
+		r.openDeleteGroup = nil
+		r.mutex.Unlock()
+		group.err, group.isFinished = r.persistDeleteGroup(group), true
+	}
+	if group.err == nil && slices.ContainsFunc(keys, group.recordlessKeys.Contains) {
+		return ErrNoRecord
+	}
+	return group.err
+}
+
+func (r *ReplicaStore) joinDeleteGroup(keys []uint32) *deleteGroup {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.openDeleteGroup == nil {
+		r.openDeleteGroup = new(deleteGroup)
+	}
+	for _, key := range keys {
+		r.openDeleteGroup.keys.Add(key)
+	}
+	return r.openDeleteGroup
+}
+
+func (r *ReplicaStore) persistDeleteGroup(group *deleteGroup) error {
+	if err := r.Delete(slices.Collect(group.keys.Keys())); err != nil {
 		return err
 	}
-	var noRecordErr error
-	err := r.checkpointOrOverwrite(func() error {
-		for _, key := range keys {
+	return r.checkpointOrOverwrite(func() error {
+		for key := range group.keys.Keys() {
 			if err := r.overwriteWithTombstone(key); errors.Is(err, ErrNoRecord) {
-				noRecordErr = err
+				group.recordlessKeys.Add(key)
 			} else if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return cmp.Or(err, noRecordErr)
 }
 
 // PersistTombstones is PersistDelete for every deleted key. A key without a record is no error.

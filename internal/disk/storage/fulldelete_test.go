@@ -175,3 +175,37 @@ func TestDeletesOnAFullDiskLeaveNoBacklog(t *testing.T) {
 		requireFiles(t, recovered, files)
 	})
 }
+
+func TestWaitingDeletesOnAFullDiskShareTheirSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount, unusedKey = 200, 200
+		memory := vfs.NewMemory(1)
+		r := openReplica(t, memory)
+		storeFiles(t, r, fileCount, 100)
+		time.Sleep(3 * journalPeriod) // The journal is removed.
+		memory.SetCapacity(0)
+		var syncCount atomic.Int32
+		resumed := make(chan struct{})
+		memory.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				syncCount.Add(1)
+				<-resumed
+			}
+			return nil
+		})
+		results := make([]error, unusedKey+1)
+		for key := range uint32(len(results)) {
+			go func() { results[key] = r.PersistDelete(t.Context(), key) }()
+			synctest.Wait()
+		}
+		close(resumed)
+		synctest.Wait()
+		require.Less(t, syncCount.Load(), int32(20))
+		require.ErrorIs(t, results[unusedKey], ErrNoRecord)
+		recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+		for key := range uint32(fileCount) {
+			require.NoError(t, results[key])
+			requireReadError(t, recovered, key, ErrDeleted)
+		}
+	})
+}

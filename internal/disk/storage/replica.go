@@ -24,6 +24,8 @@ type ReplicaStore struct {
 
 	// persistSlot is held by PersistDelete, before any lock.
 	persistSlot *semaphore.Weighted
+	// openDeleteGroup takes the keys of new calls of PersistDelete, or is nil. It is guarded by mutex.
+	openDeleteGroup *deleteGroup
 	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, overwriteMutex, mutex.
 	compactionMutex sync.Mutex
 	// filesMutex is held to write or scan the index, and to create or remove a file.
