@@ -442,6 +442,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The status page contradicted the command and itself](status-page-contradictions.md)
 - [Stripes that no longer fitted the racks stayed forever](stripes-outlast-their-topology.md)
 - [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
+- [Two tests outrun their setup, and four fail on a starved host](tests-that-outrun-their-setup.md)
 - [A `Put` that returned `ErrTooLarge` took effect](too-large-put-takes-effect.md)
 - [A transient state returned encoded volumes to replicas](transient-absence-retires-stripes.md)
 - [A tus HEAD got 503 in an overload, and 507 at a quota](tus-head-refusal-restarted-uploads.md)

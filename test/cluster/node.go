@@ -130,6 +130,19 @@ func stopWithSignal(signal syscall.Signal, nodes []*Node) {
 // Pause sends SIGSTOP to the nodes.
 func Pause(nodes ...*Node) { sendSignal(syscall.SIGSTOP, nodes) }
 
+// WaitUntilPaused follows Pause, which returns before the threads have stopped. It waits only on Linux.
+func WaitUntilPaused(nodes ...*Node) {
+	for _, node := range nodes {
+		WaitUntil(node.cluster.t, time.Minute, node.Name()+" is paused", func() bool {
+			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID)) // The pattern is valid.
+			return !slices.ContainsFunc(paths, func(path string) bool {
+				status, err := os.ReadFile(path)
+				return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+			})
+		})
+	}
+}
+
 // Resume sends SIGCONT to the nodes.
 func Resume(nodes ...*Node) { sendSignal(syscall.SIGCONT, nodes) }
 

@@ -17,7 +17,11 @@ import (
 )
 
 func TestReadsContinueWithoutAnyMetadataNode(t *testing.T) {
-	for name, stopNodes := range map[string]func(...*cluster.Node){"killed": cluster.Kill, "paused": cluster.Pause} {
+	pauseNodes := func(nodes ...*cluster.Node) {
+		cluster.Pause(nodes...)
+		cluster.WaitUntilPaused(nodes...)
+	}
+	for name, stopNodes := range map[string]func(...*cluster.Node){"killed": cluster.Kill, "paused": pauseNodes} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3, Environment: []string{"SMALTI_OUTAGE_READS=true"}})

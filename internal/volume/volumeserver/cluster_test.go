@@ -268,7 +268,14 @@ func (s *testServer) pause() (resume func()) {
 	return resume
 }
 
-func (s *testServer) getStore() *storage.ReplicaStore { return s.manager.Get(testVolume).Store() }
+// getStore waits for the replica, which a server opens in the background.
+func (s *testServer) getStore() *storage.ReplicaStore {
+	opened := s.manager.Get(testVolume)
+	if opened == nil {
+		s.cluster.waitUntil("the replica is open", func() bool { opened = s.manager.Get(testVolume); return opened != nil })
+	}
+	return opened.Store()
+}
 
 // plant stores content at this replica alone, as an upload that fails elsewhere does.
 func (s *testServer) plant(id fileid.ID, content []byte) {
