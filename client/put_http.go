@@ -20,6 +20,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/net/tlsbatch"
 )
@@ -172,7 +173,8 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 }
 
 func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
-	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s: %s\r\n%s", r.requestLine, c.replica.Address(), rpc.ClusterHeader, c.replica.ClusterID(), r.header); err != nil {
+	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s: %s\r\n%s: %s\r\n%s", r.requestLine, c.replica.Address(), rpc.ClusterHeader, c.replica.ClusterID(),
+		protocol.FirstAttemptHeader, r.body.describeFirstAttempt().FormatHeader(), r.header); err != nil {
 		return err
 	}
 	if !r.body.isHedgeable() {

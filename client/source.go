@@ -9,8 +9,10 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -44,6 +46,9 @@ type source struct {
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
 	sends  sendHistory
+	// attemptedID is the id of the last attempt, and firstAttemptTime the start of the first attempt with that id.
+	attemptedID      fileid.ID
+	firstAttemptTime time.Time
 	// requestCount counts the requests that may have carried the content to a replica.
 	requestCount atomic.Int32
 	// rejectedCount counts those of them that were refused as too large, or broke before the end of the content.
@@ -160,6 +165,18 @@ func (s *source) isInline() bool { return s.tail == nil && s.size <= protocol.Ma
 func (s *source) isHedgeable() bool { return s.tail == nil && s.size <= maxHedgedSize }
 
 func (s *source) isRepeatable() bool { return s.tail == nil || s.tail.getLoss() == nil }
+
+// recordAttempt precedes each attempt to upload the content to id.
+func (s *source) recordAttempt(id fileid.ID) {
+	if s.firstAttemptTime.IsZero() || id != s.attemptedID {
+		s.attemptedID, s.firstAttemptTime = id, time.Now()
+	}
+}
+
+// describeFirstAttempt requires recordAttempt.
+func (s *source) describeFirstAttempt() protocol.FirstAttempt {
+	return protocol.FirstAttempt{StartUnix: s.firstAttemptTime.Unix(), AgeSeconds: int64(time.Since(s.firstAttemptTime) / time.Second)}
+}
 
 // describeFailure returns the error of an attempt, with errNotRepeatable if there can be no other.
 func (s *source) describeFailure(err error) error {

@@ -262,6 +262,7 @@ func isRefusalPartial(err error, body *source, token string) bool {
 
 // put offers the content to each replica at most once.
 func (c *Client) put(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
+	body.recordAttempt(to.id)
 	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}
@@ -272,8 +273,9 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 		return FileInfo{}, err
 	}
 	body.requestCount.Add(1)
+	firstAttempt := body.describeFirstAttempt()
 	info, err := protocol.Put.CallHedged(ctx, &c.putHedger, to.replicas, &protocol.PutRequest{
-		Id: protocol.EncodeFileID(to.id), Token: to.token,
+		Id: protocol.EncodeFileID(to.id), Token: to.token, FirstAttemptStartUnix: firstAttempt.StartUnix, FirstAttemptAgeSeconds: firstAttempt.AgeSeconds,
 		Name: attributes.Name, ContentType: attributes.ContentType, ModifiedAtUnix: attributes.getUnixTimestamp(), Content: content,
 	})
 	if rpc.CodeOf(err) == rpc.TooLarge && !errors.Is(err, rpc.ErrHedged) {

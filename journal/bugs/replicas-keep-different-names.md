@@ -14,4 +14,17 @@ But the retry got 503 instead of 201 when the third replica was down, or had a t
 
 **Test.** `TestRetryWithAnotherNameLeavesOneNameOnAllReplicas` expects the failure.
 
-**Times.** `TestLostClusterIsRestoredFromADirectory` failed once on an overloaded machine: two restored files were one second younger than their uploads had reported. That fits repeated attempts which stored different times on different replicas, but was not traced. No fix was tried.
+## Times
+
+**Found by** `TestLostClusterIsRestoredFromADirectory` on an overloaded machine: two restored files were one second younger than their uploads had reported.
+
+**Cause.** Each coordinator took the time from its own clock, so a hedge or a retry of the Go client in a later second left two times.
+
+**Fix.** Every request of one `Upload` or `Put` [states the start of the first attempt](../../docs/formats/wire.md#the-time-of-an-upload), and the coordinator stores that.
+Sending it as `ts` was rejected, since a client with a wrong clock would then give its files any past time. A coordinator cannot tell a slow clock from a late request, so it accepts up to a minute of both.
+
+**Not fixed.** Separate calls for one id, such as the retries of an HTTP caller, are separate uploads with their own times. So are the attempts of a client whose clock is outside those bounds, and one that a server receives over a minute late.
+
+**Tests.** `TestRetriedUploadHasOneTimeOnAllReplicas`, `TestFirstAttemptIsUsedOnlyIfTheCallerClockIsPlausible`.
+
+**Cost.** About 8 bytes in a request, or 36 over HTTP. The time of a file is as wrong as the clock of its Go client or gateway, within those bounds.

@@ -232,8 +232,11 @@ type PutRequest struct {
 	Content     []byte                 `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
 	// 0 for the time of the upload.
 	ModifiedAtUnix int64 `protobuf:"varint,6,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in FirstAttempt. Release 0.4.0 ignores both.
+	FirstAttemptStartUnix  int64 `protobuf:"varint,7,opt,name=first_attempt_start_unix,json=firstAttemptStartUnix,proto3" json:"first_attempt_start_unix,omitempty"`
+	FirstAttemptAgeSeconds int64 `protobuf:"varint,8,opt,name=first_attempt_age_seconds,json=firstAttemptAgeSeconds,proto3" json:"first_attempt_age_seconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -304,6 +307,20 @@ func (x *PutRequest) GetContent() []byte {
 func (x *PutRequest) GetModifiedAtUnix() int64 {
 	if x != nil {
 		return x.ModifiedAtUnix
+	}
+	return 0
+}
+
+func (x *PutRequest) GetFirstAttemptStartUnix() int64 {
+	if x != nil {
+		return x.FirstAttemptStartUnix
+	}
+	return 0
+}
+
+func (x *PutRequest) GetFirstAttemptAgeSeconds() int64 {
+	if x != nil {
+		return x.FirstAttemptAgeSeconds
 	}
 	return 0
 }
@@ -509,7 +526,7 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\x128\n" +
 	"\vseparate_id\x18\x06 \x01(\v2\x17.smalti.protocol.FileIDR\n" +
 	"separateId\x12#\n" +
-	"\rcache_control\x182 \x01(\tR\fcacheControl\"\xc6\x01\n" +
+	"\rcache_control\x182 \x01(\tR\fcacheControl\"\xba\x02\n" +
 	"\n" +
 	"PutRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x14\n" +
@@ -517,7 +534,9 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x18\n" +
 	"\acontent\x18\x05 \x01(\fR\acontent\x12(\n" +
-	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"\x9d\x01\n" +
+	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\x127\n" +
+	"\x18first_attempt_start_unix\x18\a \x01(\x03R\x15firstAttemptStartUnix\x129\n" +
+	"\x19first_attempt_age_seconds\x18\b \x01(\x03R\x16firstAttemptAgeSeconds\"\x9d\x01\n" +
 	"\n" +
 	"GetRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x16\n" +

@@ -219,6 +219,16 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstAttemptAgeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAttemptAgeSeconds))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FirstAttemptStartUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAttemptStartUnix))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ModifiedAtUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedAtUnix))
 		i--
@@ -526,6 +536,12 @@ func (m *PutRequest) SizeVT() (n int) {
 	}
 	if m.ModifiedAtUnix != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedAtUnix))
+	}
+	if m.FirstAttemptStartUnix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstAttemptStartUnix))
+	}
+	if m.FirstAttemptAgeSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstAttemptAgeSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1251,6 +1267,44 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedAtUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttemptStartUnix", wireType)
+			}
+			m.FirstAttemptStartUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttemptStartUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttemptAgeSeconds", wireType)
+			}
+			m.FirstAttemptAgeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttemptAgeSeconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2336,6 +2390,44 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedAtUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttemptStartUnix", wireType)
+			}
+			m.FirstAttemptStartUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttemptStartUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttemptAgeSeconds", wireType)
+			}
+			m.FirstAttemptAgeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttemptAgeSeconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

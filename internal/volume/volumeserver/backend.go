@@ -63,7 +63,7 @@ func (s *Server) SaveFile(ctx context.Context, request *blobapi.Upload) (info bl
 	request.MaxFileSize = s.getMaxFileSize(local)
 	content, err := request.OpenContent()
 	if err == nil {
-		err = keepStatedTime(ctx, &content.Attributes, content.StatedTime, s.session.ReadClock)
+		err = s.selectModifiedTime(ctx, &content.Attributes, content.StatedTime, protocol.ParseFirstAttempt(request.Request.Header.Get(protocol.FirstAttemptHeader)))
 	}
 	if err != nil {
 		return info, err

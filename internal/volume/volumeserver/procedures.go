@@ -118,7 +118,8 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 		return target, err
 	}
 	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.NormalizeUpload(request.Token)
-	if err := keepStatedTime(ctx, &attributes, request.ModifiedAtUnix, s.session.ReadClock); err != nil {
+	firstAttempt := protocol.FirstAttempt{StartUnix: request.FirstAttemptStartUnix, AgeSeconds: request.FirstAttemptAgeSeconds}
+	if err := s.selectModifiedTime(ctx, &attributes, request.ModifiedAtUnix, firstAttempt); err != nil {
 		return target, err
 	}
 	local.BeginUpload()
