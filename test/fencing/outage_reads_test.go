@@ -135,6 +135,7 @@ func TestClonesOfAllReplicasDeleteOnlyOnceTheOriginalsAreFenced(t *testing.T) {
 				c.expect(http.StatusAccepted, http.MethodDelete, clones[0], id, "")
 				require.Empty(c.t, c.metadata[0].ListAwaitedAddresses())
 				c.expectAt(originals[1:], http.StatusServiceUnavailable, id)
+				c.client.CheckRedirect = nil // The source of a completed move has no replica, and redirects.
 				c.expectAt(clones, http.StatusNotFound, id)
 			})
 		})
