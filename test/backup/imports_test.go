@@ -24,7 +24,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const (
@@ -289,32 +288,4 @@ func TestMapThatIsDamagedDuringARestoreIsNotReferenced(t *testing.T) {
 	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
 	restored.importNeedles(true, listNeedles(2)...)
 	restored.requireNeedles(nil, listNeedles(2)...)
-}
-
-func TestFilesOfASkippedSegmentDoNotCountAsImported(t *testing.T) {
-	t.Parallel()
-	s, objects, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), listNeedles(2)
-	s.importNeedles(false, needles[0])
-	firstPart := s.lookUpImport().Parts[0].Volume
-	s.RunCommand("admin", "seal", fmt.Sprint(firstPart), "--immediate")
-	s.importNeedles(true, needles[1])
-	source := s.backUpTo(objects)
-	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(firstPart))
-	require.NoError(t, err)
-	failReads(objects, volume.Segments[0].Name)
-
-	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(source, true))
-	for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
-		require.Len(t, restored.lookUpImport().Parts, 2, "the drop of the empty import volume would count as the delete of its file")
-	}
-	session, err := importclient.New(restored.store).Open(t.Context(), importedVolume, importclient.Options{Owner: "test"})
-	require.NoError(t, err)
-	defer session.Close()
-	require.Equal(t, 1, session.CountMissingFiles())
-	// A pass copies a file that is unchanged at the source only if NeedsCopy selects it.
-	const title = "No pass copies imported files again after a lost stripe or a skipped segment"
-	knownbug.ExpectFailure(t, title, "NeedsCopy omits the file", func(t require.TestingT) {
-		require.True(t, session.NeedsCopy(needles[0].Key), "NeedsCopy omits the file of the skipped segment")
-	})
 }

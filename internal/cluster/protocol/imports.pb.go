@@ -436,6 +436,8 @@ type ImportPart struct {
 	IsLost bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// Set with the bitmaps. The stripe cannot be decoded without the disks that are declared lost, and no other disk has a full replica.
 	HasLostStripe bool `protobuf:"varint,7,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"`
+	// Set with the bitmaps. The live keys that no replica is known to hold, apart from those on lost disks.
+	WithoutHolder []uint64 `protobuf:"fixed64,8,rep,packed,name=without_holder,json=withoutHolder,proto3" json:"without_holder,omitempty"`
 	// Set with the bitmaps.
 	ExpiryMarks   []*ExpiryMark `protobuf:"bytes,50,rep,name=expiry_marks,json=expiryMarks,proto3" json:"expiry_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -519,6 +521,13 @@ func (x *ImportPart) GetHasLostStripe() bool {
 		return x.HasLostStripe
 	}
 	return false
+}
+
+func (x *ImportPart) GetWithoutHolder() []uint64 {
+	if x != nil {
+		return x.WithoutHolder
+	}
+	return nil
 }
 
 func (x *ImportPart) GetExpiryMarks() []*ExpiryMark {
@@ -1101,7 +1110,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\x12A\n" +
 	"\rprivate_class\x18\t \x01(\v2\x1c.smalti.protocol.VolumeClassR\fprivateClass\x12(\n" +
 	"\x10is_map_persisted\x18\n" +
-	" \x01(\bR\x0eisMapPersisted\"\x90\x02\n" +
+	" \x01(\bR\x0eisMapPersisted\"\xb7\x02\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
@@ -1110,7 +1119,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\rR\anextKey\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12&\n" +
-	"\x0fhas_lost_stripe\x18\a \x01(\bR\rhasLostStripe\x12>\n" +
+	"\x0fhas_lost_stripe\x18\a \x01(\bR\rhasLostStripe\x12%\n" +
+	"\x0ewithout_holder\x18\b \x03(\x06R\rwithoutHolder\x12>\n" +
 	"\fexpiry_marks\x182 \x03(\v2\x1b.smalti.protocol.ExpiryMarkR\vexpiryMarks\"\xa1\x06\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +

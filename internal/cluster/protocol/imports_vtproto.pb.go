@@ -378,6 +378,15 @@ func (m *ImportPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if len(m.WithoutHolder) > 0 {
+		for iNdEx := len(m.WithoutHolder) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WithoutHolder[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithoutHolder)*8))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.HasLostStripe {
 		i--
 		if m.HasLostStripe {
@@ -1047,6 +1056,9 @@ func (m *ImportPart) SizeVT() (n int) {
 	}
 	if m.HasLostStripe {
 		n += 2
+	}
+	if len(m.WithoutHolder) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WithoutHolder)*8)) + len(m.WithoutHolder)*8
 	}
 	if len(m.ExpiryMarks) > 0 {
 		for _, e := range m.ExpiryMarks {
@@ -2226,6 +2238,58 @@ func (m *ImportPart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostStripe = bool(v != 0)
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WithoutHolder = append(m.WithoutHolder, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WithoutHolder) == 0 {
+					m.WithoutHolder = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WithoutHolder = append(m.WithoutHolder, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutHolder", wireType)
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)
@@ -4399,6 +4463,58 @@ func (m *ImportPart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostStripe = bool(v != 0)
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WithoutHolder = append(m.WithoutHolder, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WithoutHolder) == 0 {
+					m.WithoutHolder = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WithoutHolder = append(m.WithoutHolder, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutHolder", wireType)
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMarks", wireType)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
@@ -33,6 +34,7 @@ func (s *Service) serveLookupImport(ctx context.Context, request *protocol.Looku
 	for _, part := range response.Parts {
 		if request.IncludesBitmaps {
 			part.IsLost, part.HasLostStripe = s.isPartLost(part.Volume), s.hasLostStripe(part.Volume)
+			part.WithoutHolder = bitmap.New(s.config.State.ListKeysWithoutHolder(part.Volume, 0, fileid.KeyLimit))
 			states, _ := s.config.State.GetFileStates(part.Volume, 0) // An import volume that was just dropped has no files.
 			part.Committed, part.Deleted, part.ExpiryMarks = states.GetCommitted(), states.GetDeleted(), states.GetVolume().GetExpiryMarks()
 		}

@@ -22,7 +22,6 @@ type session interface {
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
 	NeedsCopy(key uint64) bool
-	CountMissingFiles() int
 	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
 	FindExpiry(key uint64) (expiresAtUnix int64)
 	Entries() iter.Seq[importclient.Entry]
@@ -65,7 +64,6 @@ func (*drySession) IsSwitched() bool              { return false }
 func (s *drySession) Progress() []byte            { return s.progress }
 func (s *drySession) SetProgress(progress []byte) { s.progress = progress }
 func (*drySession) IsDeleted(uint64, uint32) bool { return false }
-func (*drySession) CountMissingFiles() int        { return 0 }
 func (*drySession) NeedsCopy(uint64) bool         { return false }
 func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }
