@@ -4,10 +4,15 @@
 - **Symptom:** Before the cutover, the delete of a mistyped id removed the empty file with that key at SeaweedFS.
 - **Cause:** SeaweedFS checks no cookie of an empty file, and the delete was forwarded regardless.
 - **Fix:** A delete goes to an old server only after its reply to a `HEAD` has shown no empty file. Otherwise it is only recorded, and the record includes the cookie.
-- **Not fixed:** Any cookie still reads the empty file. SeaweedFS 4.18 sent the same status and headers for the right and a wrong cookie, without a name, type or time.
-  So a volume server cannot tell the execution in which the file has the requested cookie from one in which it has another. Refusing both fails reads that the migration promises.
-  The map of an earlier pass cannot decide either, since SeaweedFS may have deleted the key and saved it with another cookie.
 - **Test:** `TestMisleadingAnswersOfTheOldCluster/cookie_of_an_empty_file` in `test/imports`.
 - **Cost:** One more `HEAD` for each further old server that a delete tries; not measured. SeaweedFS keeps a deleted empty file.
 
-**Left to try,** as a second model's review found by reading. Only SeaweedFS's HTTP interface was examined. The needle's header has the cookie, which its gRPC interface or an earlier pass could supply.
+## Any cookie read it too
+
+- **Cause:** SeaweedFS 4.18 serves an empty file from its index, which has no cookie. Its HTTP replies for the right and a wrong cookie are equal, and `VolumeNeedleStatus` takes the same path.
+- **Fix:** After a reply without content, the volume server finds the key's offset in the old server's `.idx` file (`CopyFile`), and reads the needle's header there (`ReadNeedleBlob`), as a model reviewer suggested.
+  It caches only the offset, and each read checks the key in the header, so a vacuum cannot mislead it. The two calls use the standard library's HTTP/2.
+- **Rejected:** An upload shows a wrong cookie, but changes the file with the right one. The map of an earlier pass may be absent, or older than the key's present file.
+- **Not fixed:** If the gRPC port is unreachable, or needs TLS or authorization, any cookie still reads the file. The old cluster's answers are then the same whether or not the cookie is right, and refusing both fails reads that the migration promises.
+- **Test:** `TestEmptyFileNeedsItsCookie` in `internal/seaweed/proxy`. Against SeaweedFS 4.18, 8 of 8 wrong cookies got 404, and the right ones 200.
+- **Cost:** One gRPC call for each read of an empty file. The first at each volume server copies the index, before which the old server syncs the volume. A firewall that drops the connection delays each by 0.2 s. Not measured.

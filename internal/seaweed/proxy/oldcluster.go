@@ -1,4 +1,4 @@
-// Package proxy reads and deletes files of a SeaweedFS cluster, through its HTTP API.
+// Package proxy reads and deletes files of a SeaweedFS cluster, through its HTTP API. Only the cookie of an empty file needs gRPC.
 package proxy
 
 import (
@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/dial"
@@ -33,10 +37,14 @@ var ErrUnknownVolume = errors.New("the master knows no server of it")
 
 // Client is safe for concurrent use. Its methods take the URLs of the masters, and return errors with an rpc.Code.
 type Client struct {
-	http *http.Client
+	http, grpc  *http.Client
+	indexCopies *semaphore.Weighted
 
 	mutex     sync.Mutex
 	locations map[uint32]locations
+	// grpcAddresses is keyed by the URL of a server.
+	grpcAddresses map[string]string
+	emptyOffsets  map[emptyNeedle]int64
 }
 
 // locations are the URLs of the servers of a volume.
@@ -47,14 +55,21 @@ type locations struct {
 
 // New returns a client, which the caller closes.
 func New() *Client {
-	return &Client{locations: map[uint32]locations{}, http: &http.Client{Transport: &http.Transport{
-		DialContext: (&dial.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: replyTimeout, ResponseHeaderTimeout: replyTimeout,
-		DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: locationLifetime,
-	}}}
+	return &Client{
+		locations: map[uint32]locations{}, grpcAddresses: map[string]string{}, emptyOffsets: map[emptyNeedle]int64{},
+		grpc: newGRPCClient(), indexCopies: semaphore.NewWeighted(maxIndexCopyCount),
+		http: &http.Client{Transport: &http.Transport{
+			DialContext: (&dial.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: replyTimeout, ResponseHeaderTimeout: replyTimeout,
+			DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: locationLifetime,
+		}},
+	}
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.grpc.CloseIdleConnections()
+}
 
 func (c *Client) send(ctx context.Context, method, url string, header http.Header) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
@@ -114,7 +129,10 @@ func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Nee
 	}
 	var decoded struct {
 		VolumeOrFileID, Code string
-		Locations            []struct{ URL string }
+		Locations            []struct {
+			URL      string
+			GRPCPort int
+		}
 	}
 	// Another kind of server answers 404 too, and must not pass for a master. Only this system sends a code.
 	isLookupReply := json.Unmarshal(answer.body, &decoded) == nil && decoded.VolumeOrFileID != "" && decoded.Code == ""
@@ -124,8 +142,14 @@ func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Nee
 		return found, fmt.Errorf("%s answered a lookup with %d %.200q", master, answer.status, answer.body)
 	}
 	scheme, _, _ := strings.Cut(master, "://")
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, location := range decoded.Locations {
-		found.servers = append(found.servers, scheme+"://"+location.URL)
+		server := scheme + "://" + location.URL
+		found.servers = append(found.servers, server)
+		if host, _, err := net.SplitHostPort(location.URL); err == nil && location.GRPCPort != 0 {
+			c.grpcAddresses[server] = net.JoinHostPort(host, strconv.Itoa(location.GRPCPort))
+		}
 	}
 	found.writeHeader = http.Header{"Authorization": answer.header["Authorization"]}
 	return found, nil

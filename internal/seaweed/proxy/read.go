@@ -73,7 +73,10 @@ func (c *Client) Open(ctx context.Context, masters []string, needle fileid.Needl
 func (c *Client) openAtAny(ctx context.Context, servers []string, needle fileid.Needle, expected blobapi.Range) (_ *File, err error) {
 	file, failures := callHedged(rotateURLs(servers, needle.Key), func(server string) (_ *File, err error) {
 		file := &File{client: c, url: server + "/" + needle.String(), body: http.NoBody}
-		file.info, err = file.request(ctx, expected)
+		if file.info, err = file.request(ctx, expected); err == nil && file.info.Size == 0 && c.hasOtherCookie(ctx, server, needle) {
+			file.Close()
+			return nil, errFileNotFound
+		}
 		return file, err
 	}, (*File).Close)
 	if file != nil {
