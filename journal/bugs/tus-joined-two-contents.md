@@ -11,6 +11,17 @@ It compares only whole, aligned blocks of 4 KiB, a shorter last block together w
 
 **Rejected.** To terminate the upload would discard the winner's acknowledged bytes, and the protocol forbids a change by a request with a wrong offset.
 
+**Failed attempt.** A model reviewer suggested that `HEAD` report one block less, so that every resumption resends stored bytes. A proxy gave a gateway that behavior, for tus-js-client 4.3.1 with 3 MiB in chunks of 1 MiB:
+
+| Case | The whole offset | One block less |
+|---|---|---|
+| A stream, whose second `PATCH` gets one 503 | The right file | The upload fails: "cannot slice from position which we already seeked away" |
+| Other content, which differs in the last stored byte | A joined file | Refused |
+| Other content, which differs in the first byte | A joined file | A joined file |
+
+A client may discard the bytes that a 204 has acknowledged. The protocol also gives a resource one current offset, so one of the two that the gateway would then report must get 409.
+With any offset above 0, two contents that differ only below it cause the same requests, and the offset 0 ends resumption.
+
 **What remains.** The upload has the bytes `aaaa`. In one execution its client, with the content `aaaabbbb`, resumes. In the other, a client with `bbbbbbbb` uses its URL.
 Both send `HEAD`, and then `PATCH` with `Upload-Offset: 4` and `bbbb`, possibly from a new address. The first must get the file `aaaabbbb`, and the second must not. The protocol has no digest of the whole file, and `Upload-Checksum` covers only one request.
 A resend also gets 409 if it covers no whole block, if the stored bytes cannot be read, or if the gateway is at its `memory-limit`.
@@ -23,5 +34,3 @@ A resend also gets 409 if it covers no whole block, if the stored bytes cannot b
 
 An upload's URL outlasts the revocation of the token that created it, as an assign's upload token does. That breaks no [guarantee](../../docs/guarantees.md), so it is unchanged.
 The URL permits one file, whose length, collection and ttl were authorized before the revocation. It returns no content, and deletes no saved file.
-
-**Left to try,** as a second model's review found by reading. The requests are equal only because HEAD reports the whole offset. With one block less, the existing comparison would run. That risks clients whose streams cannot rewind, and misses contents that differ only earlier.
