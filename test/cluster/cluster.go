@@ -189,6 +189,18 @@ func (c *Cluster) RunCommand(arguments ...string) []byte {
 	return output
 }
 
+// WaitUntilCommandSucceeds repeats a smalti command until it exits with 0. After timeout, it fails the test with the last output.
+func (c *Cluster) WaitUntilCommandSucceeds(timeout time.Duration, arguments ...string) {
+	c.t.Helper()
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		output, err := c.NewCommand(arguments...).CombinedOutput()
+		if err == nil {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "smalti %q still fails after %v: %v\n%s", arguments, timeout, err, output)
+	}
+}
+
 // RequireNoCrash fails the test if a node has exited without being told to.
 func (c *Cluster) RequireNoCrash() {
 	c.t.Helper()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
@@ -43,17 +44,26 @@ func (c *deleteUnreadableCommand) Run(ctx context.Context, admin *AdminCommand) 
 			return err
 		}
 	}
-	records, deletedCount := []unreadableFileRecord{}, 0
-	for _, file := range files {
-		record := unreadableFileRecord{ID: file.ID.String(), Collection: file.Collection, State: file.Evidence, Cause: file.Cause}
-		if c.Yes && err == nil && (file.Evidence == clusterfiles.Lost || len(c.IDs) > 0) {
-			if err = cluster.WithCollection(file.Collection).Delete(ctx, record.ID); err == nil {
-				record.IsDeleted = true
-				deletedCount++
-			}
+	records := make([]unreadableFileRecord, len(files))
+	var selectedIndexes []int
+	for index, file := range files {
+		records[index] = unreadableFileRecord{ID: file.ID.String(), Collection: file.Collection, State: file.Evidence, Cause: file.Cause}
+		if c.Yes && (file.Evidence == clusterfiles.Lost || len(c.IDs) > 0) {
+			selectedIndexes = append(selectedIndexes, index)
 		}
-		records = append(records, record)
 	}
+	// A delete in a volume with one replica commits, but succeeds only after a repair, which waits for the deletes of the other lost files.
+	var successCount atomic.Int64
+	outages := &outageTracker{store: cluster}
+	err = runBatch(ctx, slices.Values(selectedIndexes), parallelDeleteCount, func(ctx context.Context, index int) error {
+		record := &records[index]
+		err := outages.processFile(ctx, files[index].ID, func() error { return cluster.WithCollection(record.Collection).Delete(ctx, record.ID) })
+		if record.IsDeleted = err == nil; record.IsDeleted {
+			successCount.Add(1)
+		}
+		return err
+	})
+	deletedCount := int(successCount.Load())
 	if printErr := c.printRecords(records, deletedCount, admin.JSON); err != nil || printErr != nil {
 		return errors.Join(err, printErr)
 	}
