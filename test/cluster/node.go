@@ -127,11 +127,13 @@ func stopWithSignal(signal syscall.Signal, nodes []*Node) {
 	WaitForExit(nodes...)
 }
 
-// Pause sends SIGSTOP to the nodes.
-func Pause(nodes ...*Node) { sendSignal(syscall.SIGSTOP, nodes) }
+// BeginPause sends SIGSTOP to the nodes, which may still run when it returns. It suits a node
+// whose disk may be frozen, since a thread in an uninterruptible system call does not stop.
+func BeginPause(nodes ...*Node) { sendSignal(syscall.SIGSTOP, nodes) }
 
-// WaitUntilPaused follows Pause, which returns before the threads have stopped. It waits only on Linux.
-func WaitUntilPaused(nodes ...*Node) {
+// Pause sends SIGSTOP to all nodes at once and, on Linux, waits until all their threads have stopped.
+func Pause(nodes ...*Node) {
+	BeginPause(nodes...)
 	for _, node := range nodes {
 		WaitUntil(node.cluster.t, time.Minute, node.Name()+" is paused", func() bool {
 			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID)) // The pattern is valid.

@@ -17,11 +17,7 @@ import (
 )
 
 func TestReadsContinueWithoutAnyMetadataNode(t *testing.T) {
-	pauseNodes := func(nodes ...*cluster.Node) {
-		cluster.Pause(nodes...)
-		cluster.WaitUntilPaused(nodes...)
-	}
-	for name, stopNodes := range map[string]func(...*cluster.Node){"killed": cluster.Kill, "paused": pauseNodes} {
+	for name, stopNodes := range map[string]func(...*cluster.Node){"killed": cluster.Kill, "paused": cluster.Pause} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3, Environment: []string{"SMALTI_OUTAGE_READS=true"}})

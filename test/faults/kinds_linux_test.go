@@ -73,7 +73,7 @@ func (s *schedule) stopNodes(f *Fault) func() {
 }
 
 func (s *schedule) pauseNodes(f *Fault) func() {
-	cluster.Pause(f.nodes...)
+	cluster.BeginPause(f.nodes...)
 	return func() { cluster.Resume(f.nodes...) }
 }
 
@@ -193,7 +193,7 @@ func (s *schedule) killMajority(f *Fault) func() {
 
 func (s *schedule) pauseSomeNodes(*Fault) func() {
 	nodes := s.pickOthers(nil)
-	cluster.Pause(nodes...)
+	cluster.BeginPause(nodes...)
 	return func() { cluster.Resume(nodes...) }
 }
 
