@@ -1027,8 +1027,10 @@ type ClockBounds struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	EarliestUnixNanoseconds int64                  `protobuf:"varint,1,opt,name=earliest_unix_nanoseconds,json=earliestUnixNanoseconds,proto3" json:"earliest_unix_nanoseconds,omitempty"`
 	LatestUnixNanoseconds   int64                  `protobuf:"varint,2,opt,name=latest_unix_nanoseconds,json=latestUnixNanoseconds,proto3" json:"latest_unix_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Unless 0, the time within imprecise bounds that the clocks of the volume servers select. It decides only whether a read token has expired.
+	TokenUnixNanoseconds int64 `protobuf:"varint,3,opt,name=token_unix_nanoseconds,json=tokenUnixNanoseconds,proto3" json:"token_unix_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClockBounds) Reset() {
@@ -1071,6 +1073,13 @@ func (x *ClockBounds) GetEarliestUnixNanoseconds() int64 {
 func (x *ClockBounds) GetLatestUnixNanoseconds() int64 {
 	if x != nil {
 		return x.LatestUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *ClockBounds) GetTokenUnixNanoseconds() int64 {
+	if x != nil {
+		return x.TokenUnixNanoseconds
 	}
 	return 0
 }
@@ -1221,10 +1230,11 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\vagreed_time\x18\x02 \x01(\v2\x1c.smalti.protocol.ClockBoundsR\n" +
 	"agreedTime\"'\n" +
 	"\x11ExpireFileRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\x06R\x04file\"\x81\x01\n" +
+	"\x04file\x18\x01 \x01(\x06R\x04file\"\xb7\x01\n" +
 	"\vClockBounds\x12:\n" +
 	"\x19earliest_unix_nanoseconds\x18\x01 \x01(\x03R\x17earliestUnixNanoseconds\x126\n" +
-	"\x17latest_unix_nanoseconds\x18\x02 \x01(\x03R\x15latestUnixNanoseconds\"G\n" +
+	"\x17latest_unix_nanoseconds\x18\x02 \x01(\x03R\x15latestUnixNanoseconds\x124\n" +
+	"\x16token_unix_nanoseconds\x18\x03 \x01(\x03R\x14tokenUnixNanoseconds\"G\n" +
 	"\x14PersistExpiryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\rR\x06endKeyB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"

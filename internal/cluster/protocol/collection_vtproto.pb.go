@@ -940,6 +940,11 @@ func (m *ClockBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenUnixNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenUnixNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LatestUnixNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUnixNanoseconds))
 		i--
@@ -1352,6 +1357,9 @@ func (m *ClockBounds) SizeVT() (n int) {
 	}
 	if m.LatestUnixNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUnixNanoseconds))
+	}
+	if m.TokenUnixNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenUnixNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3611,6 +3619,25 @@ func (m *ClockBounds) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestUnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnixNanoseconds", wireType)
+			}
+			m.TokenUnixNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenUnixNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6010,6 +6037,25 @@ func (m *ClockBounds) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestUnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnixNanoseconds", wireType)
+			}
+			m.TokenUnixNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenUnixNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

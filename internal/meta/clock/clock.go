@@ -27,9 +27,13 @@ type Bounds = timebounds.Bounds
 
 // Quorum reads the clocks of the metadata nodes. Concurrent callers share one round of calls.
 type Quorum struct {
+	// ListWitnesses, unless nil, returns the addresses of the volume servers. It must be set before Run.
+	ListWitnesses func() []string
+	witnessed     atomic.Pointer[witnessedTime]
+
 	peers       *rpc.Pool
 	listMembers func() []string
-	rounds      async.Coalescer[[]func(Bounds, error)]
+	rounds      async.Coalescer[[]func(round, error)]
 	// lastRound is the last round with a majority, and lastPreciseRound the last one in which a majority agreed. Either may be nil.
 	lastRound, lastPreciseRound atomic.Pointer[round]
 }
@@ -39,6 +43,8 @@ type round struct {
 	bounds             Bounds
 	median             time.Time
 	startTime, endTime time.Time
+	// tokenTime is the result of selectTokenTime.
+	tokenTime time.Time
 }
 
 // extrapolate returns the bounds at now, by the monotonic clock.
@@ -72,30 +78,43 @@ func NewQuorum(server *rpc.Server, peers *rpc.Pool, listMembers func() []string,
 		responder.Reply(reading, nil)
 	})
 	q.rounds.MaxInFlight = 2
-	q.rounds.Process = func(callbacks *[]func(Bounds, error)) {
-		bounds, err := q.runRound()
+	q.rounds.Process = func(callbacks *[]func(round, error)) {
+		result, err := q.runRound()
 		for _, callback := range *callbacks {
-			callback(bounds, err)
+			callback(result, err)
 		}
 	}
 	protocol.ReadClockBounds.Handle(server, func(ctx context.Context, _ *protocol.Empty) (*protocol.ClockBounds, error) {
-		bounds, err := q.ReadBounds(ctx)
-		return encodeBounds(bounds), err
+		result, err := q.joinRound(ctx)
+		response := encodeBounds(result.bounds)
+		if !result.tokenTime.IsZero() {
+			response.TokenUnixNanoseconds = result.tokenTime.UnixNano()
+		}
+		return response, err
 	})
 	return q
 }
 
 // ReadBounds fails with Unavailable unless a majority answers.
 func (q *Quorum) ReadBounds(ctx context.Context) (Bounds, error) {
-	return async.Await(ctx, func(done func(Bounds, error)) {
-		q.rounds.Join(func(callbacks *[]func(Bounds, error)) { *callbacks = append(*callbacks, done) })
+	result, err := q.joinRound(ctx)
+	return result.bounds, err
+}
+
+func (q *Quorum) joinRound(ctx context.Context) (round, error) {
+	return async.Await(ctx, func(done func(round, error)) {
+		q.rounds.Join(func(callbacks *[]func(round, error)) { *callbacks = append(*callbacks, done) })
 	})
 }
 
 // Run repeats rounds until ctx ends, so that a later fault finds a precise one.
 func (q *Quorum) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if _, err := q.ReadBounds(ctx); err != nil && q.lastRound.Load() == nil {
+		result, err := q.joinRound(ctx)
+		if result.needsWitnesses() && q.ListWitnesses != nil {
+			q.readWitnesses(ctx)
+		}
+		if err != nil && q.lastRound.Load() == nil {
 			async.Sleep(ctx, timeouts.Ping)
 		} else {
 			async.SleepUntilTick(ctx, refreshInterval)
@@ -113,23 +132,26 @@ func (q *Quorum) EstimateTime() time.Time {
 	return time.Now()
 }
 
-func (q *Quorum) runRound() (Bounds, error) {
+func (q *Quorum) runRound() (round, error) {
 	startTime := time.Now()
 	readings, agreedTimes, majorityCount, err := q.readClocks()
 	if err != nil {
-		return Bounds{}, err
+		return round{}, err
 	}
-	result := &round{timebounds.Compute(readings, majorityCount), timebounds.FindMedian(readings), startTime, time.Now()}
+	result := &round{bounds: timebounds.Compute(readings, majorityCount), median: timebounds.FindMedian(readings), startTime: startTime, endTime: time.Now()}
 	if len(agreedTimes) > 0 { // A node that has restarted continues the time of its peers.
 		q.lastPreciseRound.CompareAndSwap(nil, &round{bounds: encloseTimes(agreedTimes...), startTime: startTime, endTime: result.endTime})
 	}
 	if result.bounds.IsPrecise() {
 		q.lastPreciseRound.Store(result)
-	} else if precise := q.lastPreciseRound.Load(); precise != nil {
-		result.narrowBounds(precise)
+	} else {
+		if precise := q.lastPreciseRound.Load(); precise != nil {
+			result.narrowBounds(precise)
+		}
+		result.tokenTime = result.selectTokenTime(readings, q.witnessed.Load())
 	}
 	q.lastRound.Store(result)
-	return result.bounds, nil
+	return *result, nil
 }
 
 // readClocks returns at least majorityCount readings. agreedTimes has both bounds of each protocol.ClockReading.AgreedTime.

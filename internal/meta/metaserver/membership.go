@@ -117,13 +117,18 @@ func (s *Server) serveConfirmStopped(ctx context.Context, request *protocol.Serv
 	}
 }
 
-func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
-	response := &protocol.ServerAddresses{Index: s.state.Index()}
+// listServerAddresses omits the removed servers.
+func (s *Server) listServerAddresses() (addresses []string) {
 	for _, server := range s.state.Servers() {
 		if !server.Removed {
-			response.Addresses = append(response.Addresses, server.Location.Address)
+			addresses = append(addresses, server.Location.Address)
 		}
 	}
+	return addresses
+}
+
+func (s *Server) serveListServerAddresses(_ context.Context, request *protocol.ServerAddresses) (*protocol.ServerAddresses, error) {
+	response := &protocol.ServerAddresses{Index: s.state.Index(), Addresses: s.listServerAddresses()}
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(strings.Join(response.Addresses, " "))) // It never fails.
 	if response.Digest = hash.Sum64(); response.Digest == request.Digest {

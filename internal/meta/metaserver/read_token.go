@@ -52,7 +52,7 @@ func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.Issu
 	if err := s.checkCallers(ctx, request.ForwardedToken, class.Collection); err != nil {
 		return nil, err
 	}
-	now, err := s.clock.ReadBounds(ctx)
+	now, err := s.clock.ReadTokenBounds(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -103,6 +103,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		config.ReadWallClock = time.Now
 	}
 	s.clock = clock.NewQuorum(environment.RPC, environment.Peers, s.listMembers, config.ReadWallClock)
+	s.clock.ListWitnesses = s.listServerAddresses
 	s.keys = keypool.NewSet(keypool.Config{
 		ReadClock: s.clock.ReadBounds, PersistExpiry: s.persistExpiry, RequestVolumes: func() { s.controller.RequestVolumes() },
 		State: s.state, Log: s.log, IsReachable: s.takesUploads,

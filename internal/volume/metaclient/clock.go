@@ -13,13 +13,26 @@ const clockLeaseLifetime = 2 * time.Second
 
 // ReadClock returns the time according to a majority of the metadata nodes. It needs cluster version 4.
 func (s *Session) ReadClock(ctx context.Context) (timebounds.Bounds, error) {
-	bounds, age, err := s.clock.Get(ctx)
+	response, age, err := s.clock.Get(ctx)
+	return decodeBounds(response).Add(age), err
+}
+
+// ReadTokenClock is ReadClock for the expiry of a read token.
+func (s *Session) ReadTokenClock(ctx context.Context) (timebounds.Bounds, error) {
+	response, age, err := s.clock.Get(ctx)
+	bounds := decodeBounds(response)
+	if nanoseconds := response.GetTokenUnixNanoseconds(); nanoseconds != 0 {
+		bounds = timebounds.Bounds{Earliest: time.Unix(0, nanoseconds), Latest: time.Unix(0, nanoseconds)}
+	}
 	return bounds.Add(age), err
 }
 
-func (s *Session) fetchClock() (timebounds.Bounds, error) {
+func decodeBounds(response *protocol.ClockBounds) timebounds.Bounds {
+	return timebounds.Bounds{Earliest: time.Unix(0, response.GetEarliestUnixNanoseconds()), Latest: time.Unix(0, response.GetLatestUnixNanoseconds())}
+}
+
+func (s *Session) fetchClock() (*protocol.ClockBounds, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, RequestTimeout)
 	defer cancel()
-	response, err := protocol.ReadClockBounds.CallAny(ctx, s.metadata.group, new(protocol.Empty))
-	return timebounds.Bounds{Earliest: time.Unix(0, response.GetEarliestUnixNanoseconds()), Latest: time.Unix(0, response.GetLatestUnixNanoseconds())}, err
+	return protocol.ReadClockBounds.CallAny(ctx, s.metadata.group, new(protocol.Empty))
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/timebounds"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -111,7 +110,7 @@ type Session struct {
 	peerReadsEndTime atomic.Pointer[time.Time]
 	// leaseStartTime is the start of the last barrier that has succeeded, or nil.
 	leaseStartTime atomic.Pointer[time.Time]
-	clock          *async.Lease[timebounds.Bounds]
+	clock          *async.Lease[*protocol.ClockBounds]
 	heartbeats     heartbeatState
 	commits        batcher[Commit, protocol.FileState]
 	deletes        batcher[pendingDelete, string]

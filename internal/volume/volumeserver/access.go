@@ -159,7 +159,7 @@ func (s *Server) authorizeRead(
 	if settings == nil {
 		return validUntil, rpc.Errorf(rpc.Unavailable, "this server lacks the read key for file %v", id)
 	}
-	now, err := s.session.ReadClock(ctx)
+	now, err := s.session.ReadTokenClock(ctx)
 	if err != nil {
 		return validUntil, err
 	}
