@@ -16,4 +16,4 @@
 
 **Cost.** After an outage of all index nodes of over a minute, or a restore, expiry is late by that gap for 24 hours. Steps of up to 10 s, or a minute at a start, count at once. A lead of the modification times takes ten times its size to vanish. Two more numbers in each report; not measured.
 
-**Left to try,** as a second model's review found by reading. The executions are equal only in an idle cluster. The signed dates of S3 requests, and the clocks of gateways and metadata nodes, are further witnesses.
+**More witnesses do not help,** such as the signed dates of requests, or the clocks of gateways and metadata nodes. A node sees only readings, and never the true time. Take any execution in which a set of clocks steps an hour ahead of the right ones. In a second one, the true time is an hour later throughout: every clock was an hour slow, and that set is corrected. All readings, signed dates and monotonic clocks are equal. A rule that rejects the step in the first keeps a wrong time in the second, although the set is right there and includes most index nodes and half of the volume servers. Further witnesses only change which set decides.

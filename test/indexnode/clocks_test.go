@@ -229,3 +229,40 @@ func TestRestartedNodesWithCloseWrongClocksLeaveTheLogTimeRight(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedNodesWithCloseWrongClocksWaitForAVolumeServer(t *testing.T) {
+	for _, offset := range []time.Duration{40 * time.Second, 4 * time.Minute, -4 * time.Minute} {
+		runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+			s.stopNodes(0, 1, 2, 3, 4)
+			s.setOffsets(offset, 0, 1)
+			time.Sleep(max(0, -offset)) // The slow clocks then show the log time, so their step needs no witness.
+			var doWitnessesAnswer atomic.Bool
+			for _, h := range s.hosts[:3] {
+				h.config.HaveClocksReached = func(_ context.Context, minTime time.Time) (bool, error) {
+					if !doWitnessesAnswer.Load() {
+						return false, errStorageDown
+					}
+					return time.Until(minTime) <= 0, nil
+				}
+				h.startNode()
+			}
+			time.Sleep(10 * time.Second)
+			require.ErrorContains(t, s.hosts[2].node.CheckReady(t.Context()), "disagree, which needs a volume server's clock")
+			doWitnessesAnswer.Store(true)
+			s.requireRightWriteTimes()
+		})
+	}
+}
+
+// Volume servers of release 0.4.0 must not stop the index during an upgrade.
+func TestRestartedNodesTakeTheMedianIfVolumeServersReportNoClock(t *testing.T) {
+	runClockSimulation(t, func(_ *testing.T, s *clockSimulation) {
+		s.stopNodes(0, 1, 2, 3, 4)
+		s.setOffsets(4*time.Minute, 0)
+		for _, h := range s.hosts[:3] {
+			h.config.HaveClocksReached = func(context.Context, time.Time) (bool, error) { return false, indexnode.ErrClocksUnsupported }
+			h.startNode()
+		}
+		s.requireRightWriteTimes()
+	})
+}

@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type majorityClock struct {
 	// lastReading and lastReport are nil before the first one. A median of imprecise clocks is no reading.
 	lastReading atomic.Pointer[timeSample]
 	lastReport  *timeSample
-	// nextWitnessTime is when chooseWitnessedTime may ask the witnesses again, by the monotonic clock.
+	// nextWitnessTime is when chooseWitnessedTime may ask witnesses of an earlier release again, by the monotonic clock.
 	nextWitnessTime time.Time
 }
 
@@ -96,12 +97,12 @@ func (c *clockRound) chooseTime(last *timeSample, startTime time.Time) (wallTime
 	return bounds.Clamp(timebounds.FindMedian(c.minWallTimes)), !bounds.IsPrecise(), nil
 }
 
-// chooseWitnessedTime returns the reading of round that is nearest to the clocks of the witnesses, if those answer.
-func (n *Node) chooseWitnessedTime(ctx context.Context, round *clockRound, startTime time.Time) (wallTime time.Time, isChosen bool) {
+// chooseWitnessedTime returns the reading of round that is nearest to the clocks of the witnesses.
+// It fails with ErrClocksUnsupported if those cannot report their clocks, and with another error if none answers.
+func (n *Node) chooseWitnessedTime(ctx context.Context, round *clockRound, startTime time.Time) (wallTime time.Time, _ error) {
 	if n.config.HaveClocksReached == nil || startTime.Before(n.majorityClock.nextWitnessTime) {
-		return time.Time{}, false
+		return time.Time{}, ErrClocksUnsupported
 	}
-	n.majorityClock.nextWitnessTime = startTime.Add(witnessInterval)
 	bounds := round.computeBounds()
 	wallTime = bounds.Earliest
 	for _, reading := range slices.SortedFunc(slices.Values(round.minWallTimes), time.Time.Compare) {
@@ -111,15 +112,18 @@ func (n *Node) chooseWitnessedTime(ctx context.Context, round *clockRound, start
 		}
 		midpoint := timeSample{wallTime.Add(next.Latest.Sub(wallTime) / 2), startTime}
 		isReached, err := n.config.HaveClocksReached(ctx, midpoint.extrapolate(time.Now()))
+		if errors.Is(err, ErrClocksUnsupported) {
+			n.majorityClock.nextWitnessTime = startTime.Add(witnessInterval)
+		}
 		if !isReached || err != nil {
-			return wallTime, err == nil
+			return wallTime, err
 		}
 		wallTime = next.Latest
 	}
-	return wallTime, true
+	return wallTime, nil
 }
 
-// readMajorityTime fails unless a majority of the nodes answers.
+// readMajorityTime fails unless a majority of the nodes answers, and their clocks, an earlier reading or the witnesses decide the time.
 func (n *Node) readMajorityTime(ctx context.Context) (time.Time, error) {
 	startTime := time.Now()
 	round := n.runClockRound(ctx, startTime)
@@ -133,9 +137,11 @@ func (n *Node) readMajorityTime(ctx context.Context) (time.Time, error) {
 	sample := &timeSample{wallTime, startTime}
 	if !isEstimate {
 		n.majorityClock.lastReading.Store(sample)
-	} else if witnessed, isChosen := n.chooseWitnessedTime(ctx, round, startTime); isChosen {
+	} else if witnessed, err := n.chooseWitnessedTime(ctx, round, startTime); err == nil {
 		sample.wallTime = witnessed
 		n.majorityClock.lastReading.Store(sample)
+	} else if !errors.Is(err, ErrClocksUnsupported) { // The log time never decreases, so no estimate enters it.
+		return time.Time{}, rpc.Errorf(rpc.Unavailable, "the clocks of the index nodes that answer disagree, which needs a volume server's clock: %v", err)
 	}
 	return sample.extrapolate(time.Now()), nil
 }
