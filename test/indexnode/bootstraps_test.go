@@ -46,11 +46,15 @@ func (b *repeatedBootstrap) bootstrapNodes(hosts []*host) {
 		h.crashNode(vfs.KeepUnsynced)
 	}
 	for _, h := range hosts {
-		h.disk = vfs.NewMemory(1)
-		h.config.FS, h.config.RestorePoint, h.config.StartsEmpty = h.disk, b.point, b.point == archive.Point{}
-		h.config.Limits.Log = smallLimits.Log
-		require.NoError(b.t, indexnode.Bootstrap(b.t.Context(), h.config))
+		b.bootstrapNode(h)
 	}
+}
+
+func (b *repeatedBootstrap) bootstrapNode(h *host) {
+	h.disk = vfs.NewMemory(1)
+	h.config.FS, h.config.RestorePoint, h.config.StartsEmpty = h.disk, b.point, b.point == archive.Point{}
+	h.config.Limits.Log = smallLimits.Log
+	require.NoError(b.t, indexnode.Bootstrap(b.t.Context(), h.config))
 }
 
 func (b *repeatedBootstrap) startNodes(hosts []*host) {

@@ -11,39 +11,98 @@ import (
 )
 
 func TestRestoredIndexServesWithThreeIntactNodes(t *testing.T) {
-	require.NoError(t, checkReadyAfterTwoDiskLosses(t, true), "the late nodes have joined before the losses")
-	readyErr := checkReadyAfterTwoDiskLosses(t, false)
+	for name, start := range map[string]lateStart{
+		"joined before the losses": {joinsBeforeLoss: true}, "restore": {}, "empty start": {startsEmpty: true},
+	} {
+		require.NoError(t, checkReadyAfterTwoDiskLosses(t, start), name)
+	}
+}
+
+func TestRestoredIndexServesWithTwoNodesThatWereBootstrappedLate(t *testing.T) {
+	require.NoError(t, checkReadyAfterTwoDiskLosses(t, lateStart{bootstrapsLate: true, joinsBeforeLoss: true}))
+	readyErr := checkReadyAfterTwoDiskLosses(t, lateStart{bootstrapsLate: true})
 	knownbug.ExpectFailure(t, "A restored index can stop with three intact nodes", "the node does not vote yet", func(t require.TestingT) {
 		require.NoError(t, readyErr)
 	})
 }
 
+type lateStart struct {
+	startsEmpty bool
+	// bootstrapsLate bootstraps the late nodes after the others have served.
+	bootstrapsLate bool
+	// joinsBeforeLoss starts the late nodes before the disks are lost.
+	joinsBeforeLoss bool
+}
+
 // checkReadyAfterTwoDiskLosses restores five nodes, of which two start late, and replaces the disks of two others.
-// It returns the readiness of a late node. With joinsBeforeLoss, the late nodes start before those disks are lost.
-func checkReadyAfterTwoDiskLosses(t *testing.T, joinsBeforeLoss bool) (readyErr error) {
+// It returns the readiness of a late node.
+func checkReadyAfterTwoDiskLosses(t *testing.T, start lateStart) (readyErr error) {
 	runArchivedSimulationWithNodes(t, 5, func(t *testing.T, s *archivedSimulation) {
 		b := &repeatedBootstrap{archivedSimulation: s, bucketID: s.client.createBucket(t)}
-		time.Sleep(archiveDelay)
-		b.point = s.getNewestPoint()
+		if time.Sleep(archiveDelay); !start.startsEmpty {
+			b.point = s.getNewestPoint()
+		}
 		b.bootstrapNodes(s.hosts)
 		lost, late := s.hosts[1:3], s.hosts[3:]
+		startLateNodes := func() {
+			for _, h := range late {
+				h.startNode()
+			}
+		}
 		b.startNodes(s.hosts[:3])
 		b.putObjects("later", 1)
-		if joinsBeforeLoss {
-			b.startNodes(late)
+		if time.Sleep(archiveDelay); start.bootstrapsLate {
+			for _, h := range late {
+				b.bootstrapNode(h)
+			}
+		}
+		if start.joinsBeforeLoss {
+			startLateNodes()
 		}
 		time.Sleep(5 * time.Second)
 		for _, h := range lost {
 			h.crashNode(vfs.KeepUnsynced)
 		}
-		if !joinsBeforeLoss {
-			b.startNodes(late)
+		if !start.joinsBeforeLoss {
+			startLateNodes()
 		}
 		for _, h := range lost {
 			h.restartOnDisk(vfs.NewMemory(1))
 		}
 		time.Sleep(30 * time.Second)
-		readyErr = late[0].node.CheckReady(t.Context())
+		if readyErr = late[0].node.CheckReady(t.Context()); readyErr == nil {
+			b.current = s.hosts
+			b.requireObjectCount(1)
+		}
 	})
 	return readyErr
+}
+
+func TestRepeatedRestoreIgnoresAStaleNodeWhileOnlyTwoFoundersRun(t *testing.T) {
+	for name, earlier := range map[string]struct {
+		nodeCount int
+		faults    storageFaults
+	}{
+		"the waivers differ":                   {nodeCount: 3},
+		"the stale node has seen the founders": {nodeCount: 5, faults: storageFaults{refusesUploads: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchivedSimulationWithNodes(t, 5, func(t *testing.T, s *archivedSimulation) {
+				b := &repeatedBootstrap{archivedSimulation: s, stale: s.hosts[0], current: s.hosts[1:], bucketID: s.client.createBucket(t)}
+				time.Sleep(archiveDelay)
+				s.storage.setFaults(earlier.faults)
+				b.point = s.getNewestPoint()
+				b.bootstrapNodes(s.hosts)
+				b.startNodes(s.hosts[:earlier.nodeCount])
+				b.putObjects("earlier", 3)
+				time.Sleep(archiveDelay)
+				b.bootstrapNodes(b.current)
+				b.startNodes([]*host{b.stale, s.hosts[3], s.hosts[4]})
+				time.Sleep(10 * time.Second)
+				b.startNodes(s.hosts[1:3])
+				b.putObjects("later", 1)
+				b.requireObjectCount(1)
+			})
+		})
+	}
 }

@@ -28,9 +28,10 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
-	// InitialState and KeepsHistory are as in Config.
+	// InitialState, KeepsHistory and BootstrapID are as in Config.
 	InitialState Changes
 	KeepsHistory func() bool
+	BootstrapID  uint64
 	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
 	PaceSnapshots bool
 }
