@@ -11,12 +11,12 @@ import (
 
 func TestRollbackOfUnarchivedWritesIsDetected(t *testing.T) {
 	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
-		bucketID := s.client.createBucket(t)
-		time.Sleep(archiveDelay)
-		s.storage.setFaults(storageFaults{refusesUploads: true}) // No upload falls between the copies and the restart.
-		copies := s.copyDisks()
+		witnesses := s.addWitnesses()
+		bucketID, copies := s.stopArchive()
+		witnesses.isDown.Store(true) // No position arrives between the copies and the restart.
 		s.putObject(bucketID, "photo")
 		s.restartOnDisks(copies)
+		witnesses.isDown.Store(false)
 		s.storage.setFaults(storageFaults{})
 		time.Sleep(20 * time.Second)
 		isServing := s.hosts[0].node.CheckReady(t.Context()) == nil
@@ -39,27 +39,6 @@ func TestClockStepOnMostHostsLeavesTheWriteTimeRight(t *testing.T) {
 		lead := time.Until(s.measureWriteTime()).Round(time.Minute)
 		knownbug.ExpectFailure(t, "The index adopts a wrong time that most hosts share", `but was 1h0m0s`, func(t require.TestingT) {
 			require.Zero(t, lead)
-		})
-	})
-}
-
-// The storage reports an undecided file as it reports any other file that gets 503.
-func TestRestartedIndexServesBesideAnUndecidedArchiveFile(t *testing.T) {
-	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
-		bucketID := s.client.createBucket(t)
-		time.Sleep(archiveDelay)
-		s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "photo"))
-		files, err := s.storage.ListFiles(t.Context())
-		require.NoError(t, err)
-		s.storage.setFaults(storageFaults{unavailableMAC: files[len(files)-1].ID.MAC})
-		s.restartOnDisks(s.copyDisks())
-		time.Sleep(time.Minute)
-		readyErr := s.hosts[0].node.CheckReady(t.Context())
-		s.storage.setFaults(storageFaults{})
-		require.Len(t, s.client.listValues(t, bucketID, ""), 1, "only the unavailable file has blocked the index")
-		const title = "An undecided file of the archive blocks the index after a rebuild"
-		knownbug.ExpectFailure(t, title, "admin index delete-unreadable", func(t require.TestingT) {
-			require.NoError(t, readyErr)
 		})
 	})
 }

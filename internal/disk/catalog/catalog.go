@@ -58,6 +58,8 @@ type Catalog struct {
 	fileMutex    sync.Mutex
 	positionFile positionFile
 	volumesFile  file
+	// indexPositionFile is read by LoadIndexPositions.
+	indexPositionFile positionFile
 	// fileSize and the counts describe the intact frames of volumesFile.
 	fileSize       int64
 	fileEntryCount int
@@ -82,6 +84,8 @@ func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Posit
 		marks:        markSet{pages: map[uint32]map[uint32]*markPage{}, countByVolume: map[uint32]int{}, unwritten: map[uint32][]uint32{}},
 		positionFile: positionFile{file: file{system: system, path: filepath.Join(directory, positionFileName)}},
 		volumesFile:  file{system: system, path: filepath.Join(directory, volumesFileName)},
+
+		indexPositionFile: positionFile{file: file{system: system, path: filepath.Join(directory, indexPositionFileName)}},
 	}
 	positions, positionErr := c.positionFile.load()
 	position, volumesErr := c.loadVolumes()

@@ -47,6 +47,10 @@ type Config struct {
 	Settings *schema.Settings
 	// Files may be nil, in which case the garbage stays queued.
 	Files Files
+	// ComparedArchive is what the log is compared with. It is Archive by default, and may name files whose Err is set.
+	ComparedArchive archive.Storage
+	// Witnesses may be nil.
+	Witnesses Witnesses
 	// ReadWallClock is time.Now by default.
 	ReadWallClock func() time.Time
 	// HaveClocksReached tells whether the clocks of other hosts have reached a time. Without it, every step of the node's clock is reported.
@@ -92,6 +96,9 @@ type Limits struct {
 func (c Config) withDefaults() Config {
 	if c.ReadWallClock == nil {
 		c.ReadWallClock = time.Now
+	}
+	if c.ComparedArchive == nil {
+		c.ComparedArchive = c.Archive
 	}
 	if c.FS == nil {
 		c.FS = vfs.OS{}

@@ -13,7 +13,7 @@
 //     thus never drops its copy of a command from the log before it has another.
 //   - The journal is trimmed only up to the sequence that the store has flushed.
 //   - A reply follows the applier. A read waits for its log round, and then for the applier.
-//   - After a restart of a majority, the log grows and serves only once it is compared with the archive.
+//   - After a restart of a majority, the log grows and serves only once it is compared with the archive and the volume servers.
 //   - A garbage file is deleted only once a restore point has the command that made it garbage.
 //
 // # Catching up

@@ -20,9 +20,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// The disks of a restarted majority may be copies, and only the archive and the running gateways witness this log. So a node proposes no
-// command, answers no query and deletes no file until the log is confirmed: by a peer whose own confirmation has
-// not lapsed, or by a comparison with the archive.
+// The disks of a restarted majority may be copies, and only the archive, the volume servers and the running gateways witness
+// this log. So a node proposes no command, answers no query and deletes no file until the log is confirmed: by a peer whose
+// own confirmation has not lapsed, or by a comparison with the archive and the volume servers.
 
 const (
 	historyCheckTimeout = time.Minute
@@ -61,8 +61,8 @@ func (r *replica) waitUntilConfirmed(ctx context.Context) error {
 	return rpc.Errorf(rpc.Unavailable, "the index has yet to compare its log with its archive")
 }
 
-// checkWitnessedPosition halts the node, and fails, if the log has lost a position that a caller has seen.
-func (r *replica) checkWitnessedPosition(ctx context.Context, position *history.Position) error {
+// checkWitnessedPosition halts the node, and fails, if the log has lost a position that witness has seen.
+func (r *replica) checkWitnessedPosition(ctx context.Context, witness string, position *history.Position) error {
 	if r.log.History().GetPosition() == nil { // Without an incarnation, a position from before a restore would count as lost.
 		return nil
 	}
@@ -73,7 +73,7 @@ func (r *replica) checkWitnessedPosition(ctx context.Context, position *history.
 		return nil
 	}
 	outcome := make(chan error, 1)
-	r.log.StartHistoryCheck(replog.HistoryCheck{Witness: "a gateway", Positions: []*history.Position{position}}, func(err error) { outcome <- err })
+	r.log.StartHistoryCheck(replog.HistoryCheck{Witness: witness, Positions: []*history.Position{position}}, func(err error) { outcome <- err })
 	select {
 	case err := <-outcome:
 		if errors.Is(err, replog.ErrForeignHistory) {
@@ -123,7 +123,7 @@ func (r *replica) confirmHistory(ctx context.Context) error {
 	return nil
 }
 
-// checkHistory returns nil if the log of the majority has every archived command.
+// checkHistory returns nil if the log of the majority has every archived command, and the position of every witness that answers.
 func (r *replica) checkHistory(ctx context.Context) error {
 	if r.node.config.Archive == nil {
 		return nil
@@ -145,6 +145,9 @@ func (r *replica) checkHistory(ctx context.Context) error {
 	if err := r.compareWithArchive(ctx, state, files); err != nil {
 		return err
 	}
+	if err := r.compareWithWitnesses(ctx); err != nil {
+		return err
+	}
 	return r.waitForLog(ctx, nil) // The majority may have stopped meanwhile.
 }
 
@@ -155,7 +158,7 @@ func (r *replica) listConfirmedArchive(ctx context.Context) ([]archive.File, err
 			return nil, err
 		}
 	}
-	return config.Archive.ListFiles(ctx)
+	return config.ComparedArchive.ListFiles(ctx)
 }
 
 // compareWithArchive returns nil if state continues the archive that consists of files.
@@ -171,7 +174,7 @@ func (r *replica) compareWithArchive(ctx context.Context, state *schema.State, f
 	if lastSequence := own.GetLastSequence(); lastSequence > state.Sequence {
 		return fmt.Errorf("%w: the archive has command %d, and the log ends at %d", errRolledBack, lastSequence, state.Sequence)
 	}
-	archived, err := own.ReadLastSegment(ctx, config.Archive)
+	archived, err := own.ReadLastSegment(ctx, config.ComparedArchive)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type replica struct {
 	auditMutex    sync.Mutex
 	// historyProblem is why the last comparison with the archive failed, or nil.
 	historyProblem atomic.Pointer[error]
+	// pendingPositions wakes the publisher of each group of witnesses.
+	pendingPositions [witnessCount]async.Signal
 }
 
 // isFirstBootstrap is false after a restore or an empty start, which leave a waiver.
@@ -67,6 +69,9 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		writeBytes: semaphore.NewWeighted(n.config.Limits.RequestBytes),
 		readBytes:  semaphore.NewWeighted(n.config.Limits.RequestBytes),
 		transfers:  make([]transfer, len(n.config.Addresses)+maxExportCount),
+	}
+	for index := range r.pendingPositions {
+		r.pendingPositions[index] = async.NewSignal()
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.runApplier(ctx) })
@@ -96,6 +101,11 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		group.Go(func() error { return r.applyLifecycleRules(ctx) })
 		if n.config.Archive != nil {
 			group.Go(func() error { return r.runArchiver(ctx) })
+		}
+		if n.config.Witnesses != nil {
+			for index := range r.pendingPositions {
+				group.Go(func() error { return r.publishPositions(ctx, index) })
+			}
 		}
 		if n.config.Files != nil {
 			group.Go(func() error { return r.repeatMaintenance(ctx, r.collectGarbage) })

@@ -92,7 +92,7 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	if err := r.checkWitnessedPosition(ctx, command.WitnessedPosition); err != nil {
+	if err := r.checkWitnessedPosition(ctx, "a gateway", command.WitnessedPosition); err != nil {
 		return nil, err
 	}
 	command.WitnessedPosition = nil
@@ -110,6 +110,11 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 	result, err := r.commitCommand(ctx, command)
 	if err == nil {
 		result.Position = r.log.History().GetPosition()
+	}
+	if err == nil && len(command.GetBatch().GetOperations()) > 0 {
+		for _, pending := range r.pendingPositions {
+			pending.Notify()
+		}
 	}
 	return result, err
 }
@@ -161,7 +166,7 @@ func (r *replica) runQuery(ctx context.Context, query *schema.Query) (*schema.Qu
 	if err := query.Check(); err != nil {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
-	if err := r.checkWitnessedPosition(ctx, query.WitnessedPosition); err != nil {
+	if err := r.checkWitnessedPosition(ctx, "a gateway", query.WitnessedPosition); err != nil {
 		return nil, err
 	}
 	if err := r.waitForWrites(ctx, names.ListQueryConflictKeys(query)); err != nil {

@@ -100,7 +100,7 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		return *cmp.Or(n.diskProblem.Load(), &errNotRunning)
 	}
 	if r.log.IsHalted() { // The log's own text describes the recovery of the metadata.
-		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway or the archive has seen commands that its log lacks; "+
+		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway, a volume server or the archive has seen commands that its log lacks; "+
 			"start it on an empty directory or, if no majority is ready, restore the index (docs/name-index.md)")
 	}
 	if status := r.log.Status(); status.Problem == replog.ProblemNoRecoverySource {

@@ -18,7 +18,7 @@ import (
 func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	servers, err := protocol.ListServerAddresses.CallAny(ctx, s.files.MetadataNodes(), new(protocol.ServerAddresses))
+	addresses, err := s.volumeServers.ListAddresses(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -26,9 +26,9 @@ func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool
 		calls                                          sync.WaitGroup
 		answerCount, reachedCount, earlierReleaseCount atomic.Int64
 	)
-	for _, address := range servers.Addresses {
+	for _, address := range addresses {
 		calls.Go(func() {
-			reading, err := protocol.ReadClock.Call(ctx, s.peers.Client(address), new(protocol.Empty))
+			reading, err := protocol.ReadClock.Call(ctx, s.volumeServers.peers.Client(address), new(protocol.Empty))
 			isEarlierRelease := rpc.CodeOf(err) == rpc.Unimplemented
 			if err != nil && !isEarlierRelease {
 				return
@@ -42,8 +42,8 @@ func (s *Server) haveClocksReached(ctx context.Context, minTime time.Time) (bool
 		})
 	}
 	calls.Wait()
-	if len(servers.Addresses) > 0 && answerCount.Load() == 0 {
-		return false, fmt.Errorf("none of the %d volume servers answers", len(servers.Addresses))
+	if answerCount.Load() == 0 {
+		return false, fmt.Errorf("none of the %d volume servers answers", len(addresses))
 	}
 	readingCount := answerCount.Load() - earlierReleaseCount.Load()
 	if earlierReleaseCount.Load() >= max(readingCount, 1) {

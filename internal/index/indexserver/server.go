@@ -19,9 +19,9 @@ import (
 
 // Server is the node.Service of an index node.
 type Server struct {
-	node  *indexnode.Node
-	files *client.Client
-	peers *rpc.Pool
+	node          *indexnode.Node
+	files         *client.Client
+	volumeServers volumeServers
 }
 
 var _ node.RPCService = (*Server)(nil)
@@ -34,11 +34,12 @@ func New(config indexnode.Config, metadataAddresses []string, environment node.E
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{files: files, peers: environment.Peers}
+	s := &Server{files: files, volumeServers: volumeServers{files.MetadataNodes(), environment.Peers}}
 	config.Authorize, config.Peers, config.Logger = environment.AuthorizeConnection, environment.Peers, environment.Logger
 	config.Files, config.Archive = clusterfiles.Content{Cluster: files}, clusterfiles.NewArchiveStorage(files)
 	config.Audit, config.IsFinalized = environment.Audit, s.isFinalized
-	config.HaveClocksReached = s.haveClocksReached
+	config.ComparedArchive = clusterfiles.UnprovenArchive{Storage: config.Archive, Cluster: files, Peers: environment.Peers}
+	config.HaveClocksReached, config.Witnesses = s.haveClocksReached, s.volumeServers
 	s.node = indexnode.New(config)
 	registerMetrics(environment.Metrics, s.node)
 	return s, nil

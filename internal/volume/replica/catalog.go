@@ -26,6 +26,10 @@ func (m *Manager) openCatalog(d *Disk) *catalog.Catalog {
 		// Without its history, the disk could be used with metadata that is older than its files.
 		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
 	}
+	indexPositions, err := opened.LoadIndexPositions()
+	if m.indexPosition.AddStored(indexPositions...); err != nil {
+		m.config.Logger.Warn("read the position of the name index", "disk", d.Directory(), "error", err)
+	}
 	d.admission.load(positions, len(d.ListReplicas()) > 0 || len(opened.ListEntries()) > 0 || d.mayHaveShards())
 	for _, position := range positions {
 		// A log that has checked the disk stands for those that it replaced.
@@ -79,7 +83,7 @@ func (m *Manager) runCatalog(ctx context.Context, d *Disk) {
 		if position == nil {
 			continue
 		}
-		err := errors.Join(d.catalog.StorePosition(position), m.SyncCatalog(d))
+		err := errors.Join(d.catalog.StorePosition(position), m.SyncCatalog(d), m.storeIndexPosition(d))
 		if err != nil && lastErr == nil {
 			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
 		}

@@ -57,7 +57,8 @@ type Config struct {
 
 // Manager holds the replicas of one volume server. It implements session.Inventory.
 type Manager struct {
-	serverList atomic.Pointer[protocol.ServerList]
+	serverList    atomic.Pointer[protocol.ServerList]
+	indexPosition history.PositionRegister
 
 	config  Config
 	session *metaclient.Session
@@ -119,6 +120,7 @@ func NewManager(config Config) *Manager {
 	protocol.CheckMissedImports.Handle(m.config.RPC, m.checkMissedImports)
 	protocol.CheckAnonymousDrops.Handle(m.config.RPC, m.checkAnonymousDrops)
 	protocol.ReportAnonymousDrop.Handle(m.config.RPC, m.recordAnonymousDrop)
+	protocol.ExchangeIndexPosition.Handle(m.config.RPC, m.exchangeIndexPosition)
 	return m
 }
 

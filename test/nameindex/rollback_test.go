@@ -1,0 +1,52 @@
+package nameindex
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/index/archive"
+	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func TestVolumeServersDetectARollbackThatTheArchiveMisses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	t.Run("the gateway ends before the copies", func(t *testing.T) {
+		a := newApplication(t, c, "")
+		a.createBucket()
+		a.waitUntilArchived(c)
+	})
+	cluster.Kill(c.IndexNodes...)
+	for _, node := range c.IndexNodes {
+		node.BackUpDisk()
+	}
+	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(c.MetadataNodes), TLS: c.TLS, Token: c.Token})
+	require.NoError(t, err)
+	defer store.Close()
+	storage := clusterfiles.NewArchiveStorage(store)
+	earlierFiles, err := storage.ListFiles(t.Context())
+	require.NoError(t, err)
+	cluster.Restart(c.IndexNodes...)
+	c.RunCommand("admin", "access-key", "delete", c.S3AccessKey)
+
+	cluster.Stop(c.IndexNodes...)
+	files, err := storage.ListFiles(t.Context())
+	require.NoError(t, err)
+	for _, file := range files {
+		if !slices.ContainsFunc(earlierFiles, func(earlier archive.File) bool { return earlier.ID == file.ID }) {
+			require.NoError(t, storage.DeleteFile(t.Context(), file.ID))
+		}
+	}
+	cluster.Stop(c.VolumeServers...)
+	cluster.Restart(c.VolumeServers...)
+	for _, node := range c.IndexNodes {
+		node.RollBackDisk()
+	}
+	cluster.Launch(c.IndexNodes...)
+	waitForProblem(t, c, c.MetadataNodes[0], "has halted")
+	require.False(t, slices.ContainsFunc(c.IndexNodes, (*cluster.Node).IsReady), "no node serves the revoked key")
+}
