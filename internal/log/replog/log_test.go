@@ -66,11 +66,12 @@ func TestCommutativeCommandsAndTheirReadsDoNotWaitForRevocation(t *testing.T) {
 		reader := cluster[(i+1)%4]
 		round, err := reader.Read(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, reader.WaitSlots(t.Context(), round.Slots))
+		// A busy node delays its Commit by RevocationTimeout/15, which here is most of RequestTimeout.
+		waitUntil(t, "the reported slots are applied", func() bool { return reader.WaitSlots(t.Context(), round.Slots) == nil })
 		require.True(t, reader.machine.contains(key))
 	}
 	_, err := cluster[0].Propose(t.Context(), Proposal{Command: encodeCommand(key, 0), Class: Ordered})
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable, "the lane was revoked")
 }
 
 // blockSyncs blocks the syncs of nodes until release is called, and counts those that are blocked.
