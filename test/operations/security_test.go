@@ -204,12 +204,19 @@ func (c *securedCluster) testUploads(t *testing.T) {
 func (c *securedCluster) testProcedures(t *testing.T) {
 	const lastNumber = 2047
 	countAdmitted := func(address, token string) (count int) {
-		pool := rpc.NewPool(rpc.Dialer{TLS: c.tls, Token: token})
-		defer pool.Close()
+		dialer := rpc.Dialer{TLS: c.tls, Token: token}
+		pool := rpc.NewPool(dialer)
+		defer func() { pool.Close() }()
 		for number := uint16(1); number <= lastNumber; number++ {
 			// No message decodes from this payload, so an admitted call has no effect.
 			procedure := rpc.Declare[rpc.Bytes, rpc.Bytes](number, "", rpc.RoleAnonymous)
 			_, err := procedure.Call(t.Context(), pool.Client(address), &rpc.Bytes{0xff})
+			if rpc.CodeOf(err) == rpc.Unavailable {
+				// A node closes the connection of an expired token after 5 s. That is no answer to the call.
+				pool.Close()
+				pool = rpc.NewPool(dialer)
+				_, err = procedure.Call(t.Context(), pool.Client(address), &rpc.Bytes{0xff})
+			}
 			if code := rpc.CodeOf(err); code != rpc.Unauthenticated && code != rpc.PermissionDenied && code != rpc.Unimplemented {
 				count++
 			}
