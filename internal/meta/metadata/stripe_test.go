@@ -241,3 +241,18 @@ func TestMemberReportCountsOnlyForItsRegistrationAndIndex(t *testing.T) {
 	reopenDisk(c, "server4:9400", 4)
 	require.False(t, hasShard(1))
 }
+
+func TestDropOfALostVolumeWithAnIndexLearnerIsListedAsWaived(t *testing.T) {
+	c := newStripeCluster(t)
+	encodeVolume(t, c, 1, 0)
+	var disks []uint64
+	for _, replica := range c.Volume(1).Replicas {
+		disks = append(disks, replica.Disk)
+	}
+	require.NoError(t, c.TryChange(1, &metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: 1, Target: c.Place(9), IsIndex: true}))
+	for step := metadata.DeclareLoss_BEGIN; step <= metadata.DeclareLoss_COMPLETE; step++ {
+		require.Nil(t, c.Apply(&metadata.DeclareLoss{Step: step, Epoch: 1, CheckedIndex: c.Index(), Disks: disks}))
+	}
+	c.Change(1, metadata.VolumeChange_DROP, 0)
+	require.Equal(t, []uint32{1}, c.GetBackupRecord().GetWaivedVolumes())
+}

@@ -8,10 +8,15 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func (t transition) areAllDisksLost(volume *Volume) bool {
-	return !slices.ContainsFunc(volume.Replicas, func(replica ReplicaPlacement) bool { return !t.state.IsDiskLost(replica.Server, replica.Disk) })
+	return !slices.ContainsFunc(volume.Replicas, func(replica ReplicaPlacement) bool {
+		// An index learner has no content, so it does not keep a waiver from dropping the volume.
+		isIgnored := replica.IsIndex && replica.IsLearner() && t.version.Get() >= version.Cluster5
+		return !isIgnored && !t.state.IsDiskLost(replica.Server, replica.Disk)
+	})
 }
 
 // publishImportLoss is publishVolume for an operator's waiver of an import volume or archive. next is nil if that drops it.
