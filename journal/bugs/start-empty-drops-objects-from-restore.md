@@ -9,6 +9,11 @@
 **Fix.** A new history without a parent marks the previous state as replaced, until a confirmation or a restore of that history. A restore adds its objects to the last state, in the temporary copy, so the load stays one step.
 It asks for the deletes since the last backup of the replaced index.
 
-**Test.** `TestRestoreHasTheObjectsOfAReplacedIndexAndOfItsSuccessor`, `TestReplacedPointStaysLiveUntilAConfirmationOrItsRestore`.
+**A restored successor.** It has a parent, so it passed for an ordinary restore, and the objects were omitted again. Marking every history with an unknown parent would revive deleted objects after two ordinary restores.
+So each state has a root: the history that began on an empty index. A new root marks the previous state. The gap in the ids shows the root after one restore, and from cluster version 5 on a restore records it.
 
-**Cost.** Such a restore rebuilds two states in `TMPDIR`. Not measured.
+**Open.** Two restores of points below cluster version 5 leave no root. An empty start before them equals a third restore: the state has only its parent's id, which no backup has seen.
+
+**Test.** `TestRestoreHasTheObjectsOfAReplacedIndexAndOfItsSuccessor`, `TestRestoreHasTheObjectsOfAReplacedIndexWhoseSuccessorWasRestored`, `TestRootHistoryOutlastsRestores`, `TestRestoredHistoryReplacesOnlyThePointsOfAnotherRoot`, `TestReplacedPointStaysLiveUntilAConfirmationOrItsRestore`.
+
+**Cost.** Such a restore rebuilds two states in `TMPDIR`. The state of a restored index has 7 more bytes. Not measured.

@@ -47,6 +47,7 @@ func (s *site) restoreFrom(source restore.Source, skipsDamage bool, excluded ...
 		require.NoError(s.t, err)
 		config.ExcludedIDs, file.isDeleted = append(config.ExcludedIDs, id), true
 	}
+	config.AcceptsLostDeletes = true
 	isFinished, err := restore.Run(s.t.Context(), config)
 	require.Equal(s.t, err == nil, isFinished, "%v", err)
 	return err

@@ -11,7 +11,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/test/cluster"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // replaceIndex bootstraps the index nodes on empty disks with flags, and restarts them and the gateways.
@@ -30,8 +29,9 @@ func (s *site) replaceIndex(flags ...string) {
 func TestRestoreHasTheObjectsOfAReplacedIndexWhoseSuccessorWasRestored(t *testing.T) {
 	t.Parallel()
 	s, bucket := startSiteWithObject(t)
-	objects, saved := targettest.NewMemory(nil), savedObjects{}
-	replacedHistoryID := indexcopy.GetCurrentPoint(s.backUpTo(objects).Manifest.Index).HistoryId
+	directory, saved := t.TempDir(), savedObjects{}
+	s.runCommand(0, "backup", directory)
+	replacedHistoryID := indexcopy.GetCurrentPoint(s.backUpTo(targettest.NewMemory(nil)).Manifest.Index).HistoryId
 
 	s.replaceIndex("--start-empty")
 	s.RunCommand("admin", "access-key", "create", "--id", s.S3AccessKey, "--secret-file", writeLines(t, s.S3SecretKey))
@@ -48,13 +48,11 @@ func TestRestoreHasTheObjectsOfAReplacedIndexWhoseSuccessorWasRestored(t *testin
 	bucket.putObject(saved, "/other/third", 100)
 
 	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(s.backUpTo(objects), false))
+	s.requireFailure(6, "replaced by an empty one", "backup", directory)
+	restored.requireFailure(2, "pass --accept-loss and --accept-lost-deletes", "restore", directory)
+	restored.requireFailure(2, "pass --accept-lost-deletes", "restore", directory, "--accept-loss")
+	restored.runCommand(0, "restore", directory, "--accept-loss", "--accept-lost-deletes")
 	restoredBucket := restored.connectToS3(restored)
 	restoredBucket.requireObjects(saved)
-	response, err := restoredBucket.SendRequest(t.Context(), http.MethodGet, "/photos/first", nil)
-	require.NoError(t, err)
-	const title = "A restore omits the objects of a replaced index whose successor was restored"
-	knownbug.ExpectFailure(t, title, `actual +: 404`, func(t require.TestingT) {
-		require.Equal(t, http.StatusOK, response.Status)
-	})
+	restoredBucket.requireStatus(http.StatusOK, http.MethodGet, "/photos/first", nil)
 }

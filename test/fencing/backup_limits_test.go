@@ -13,7 +13,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/restore"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
@@ -43,43 +45,86 @@ func TestRestoreOmitsADeletedFileOfALostVolume(t *testing.T) {
 		time.Sleep(time.Until(manifest.GetStartTime())) // Each simulation starts at the same time.
 		opened, err := repository.Open(c.t.Context(), config.Target, config.Key)
 		require.NoError(c.t, err)
-		isFinished, err := restore.Run(c.t.Context(), restore.Config{
+		restoreConfig := restore.Config{
 			Source:  restore.Source{Repository: opened, Manifest: manifest, SegmentConcurrency: 1, Counters: new(clusterclient.Counters)},
 			Cluster: c.startClient(), Volumes: &protocol.VolumeIDRange{First: 1, Last: math.MaxUint32},
-		})
+		}
+		_, err = restore.Run(c.t.Context(), restoreConfig)
+		require.ErrorIs(c.t, err, restore.ErrLostDeletes)
+		require.NotContains(c.t, c.listStatuses(laterID, servers...), http.StatusOK)
+		require.Zero(c.t, c.describeCluster().RestoreId)
+
+		excluded, err := fileid.ParseAny(laterID)
 		require.NoError(c.t, err)
-		require.True(c.t, isFinished)
+		restoreConfig.AcceptsLostDeletes, restoreConfig.ExcludedIDs = true, []fileid.ID{excluded}
+		for range 2 {
+			isFinished, err := restore.Run(c.t.Context(), restoreConfig)
+			require.NoError(c.t, err)
+			require.True(c.t, isFinished)
+			restoreConfig.AcceptsLostDeletes = false // A repetition after the end restores no file.
+		}
 		c.waitForOnlyStatus(http.StatusOK, liveID)
 		c.waitForOnlyStatus(http.StatusNotFound, earlierID)
-		statuses := c.listStatuses(laterID, servers...)
-		const title = "A restore serves deleted files of a volume that the cluster has lost"
-		knownbug.ExpectFailure(c.t, title, `should not contain 200`, func(t require.TestingT) {
-			require.NotContains(t, statuses, http.StatusOK)
-		})
+		c.waitForOnlyStatus(http.StatusNotFound, laterID)
 	})
+}
+
+func (c *cluster) describeCluster() *protocol.ClusterDescription {
+	description, err := protocol.DescribeCluster.Call(c.t.Context(), c.admin, new(protocol.DescribeClusterRequest))
+	require.NoError(c.t, err)
+	return description
 }
 
 func TestRebuildKeepsTheCeilingOnVolumeIDs(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		c.saveFiles(1)
 		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)}).VolumeCeiling
-		reserveAboveCeiling := func() error {
+		for _, restartsServers := range []bool{false, true} {
+			if restartsServers {
+				time.Sleep(10 * time.Second) // The disks sync their positions.
+				servers, disks := c.powerOffAll()
+				c.wipeMetadataNodes(0, 1, 2)
+				c.restartAll(servers, disks)
+			}
+			c.rebuildFromRunningServers()
+			time.Sleep(5 * time.Second)
+			c.declareLoss()
+
 			_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{EndReserved: new(ceiling + 1)})
-			return err
+			require.ErrorContains(c.t, err, "above the ceiling")
+			c.sealAllVolumes()
+			require.LessOrEqual(c.t, c.parseVolume(c.saveFiles(1)[0]), ceiling)
 		}
-		require.ErrorContains(c.t, reserveAboveCeiling(), "above the ceiling")
-		time.Sleep(10 * time.Second) // The disks store the cluster's settings.
+	})
+}
+
+func TestBackupRaisesACeilingThatARebuildHasPassed(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		_, err := protocol.RecordBackup.Call(c.t.Context(), c.admin, &protocol.BackupRecord{VolumeCeiling: 1000})
+		require.NoError(c.t, err)
+		c.rebuildFromRunningServers()
+		time.Sleep(10 * time.Second)
+		c.waitForOnlyStatus(http.StatusOK, id)
+		require.Empty(c.t, c.tryAssign(c.metadataAddresses[0]))
+		require.Contains(c.t, c.getStatus().CreationError, `"smalti backup" raises it`)
+
+		manifest, err := c.runBackup(capture.Config{Target: targettest.NewMemory(nil)})
+		require.NotNil(c.t, manifest, err)
+		require.LessOrEqual(c.t, c.parseVolume(c.saveFiles(1)[0]), manifest.VolumeCeiling)
+		require.Empty(c.t, c.getStatus().CreationError)
+	})
+}
+
+func TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, newVersionBootstrap(t, version.Cluster4), func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)}).VolumeCeiling
 		c.rebuildFromRunningServers()
 		time.Sleep(5 * time.Second)
-		c.declareLoss()
-
-		if err := reserveAboveCeiling(); err != nil {
-			require.ErrorContains(c.t, err, "above the ceiling")
-		}
-		c.sealAllVolumes()
-		volume := c.parseVolume(c.saveFiles(1)[0])
-		knownbug.ExpectFailure(c.t, "A rebuild forgets the backup's ceiling on volume ids", `is not less than or equal to`, func(t require.TestingT) {
-			require.LessOrEqual(t, volume, ceiling)
+		record := c.describeCluster().Backup
+		knownbug.ExpectFailure(c.t, "A rebuild before cluster version 5 forgets the backup's ceiling on volume ids", `actual +: 0x0\b`, func(t require.TestingT) {
+			require.Equal(t, ceiling, record.GetVolumeCeiling())
 		})
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // runBackup uses a retention of 0.
@@ -150,34 +149,44 @@ func (c *cluster) deleteLastFile(target *server, id string) {
 	})
 }
 
-// The backup sees the same drop if the divergence comes first and loses the file.
+// The backup sees the same drop if the rebuild comes first and loses the file.
 func TestDropAcrossADivergenceProvesNoDelete(t *testing.T) {
-	for name, diverge := range map[string]func(*cluster){
-		"declaration": func(c *cluster) { c.declareLoss() },
-		"rebuild":     func(c *cluster) { c.rebuildFromRunningServers() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-				id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
-				first := c.requireBackup(config)
-				c.deleteLastFile(servers[0], id)
-				diverge(c)
-				time.Sleep(5 * time.Second)
-				var summary *repository.VolumeSummary
-				for range 2 {
-					manifest, err := c.runBackup(config)
-					require.NotNil(c.t, manifest, err)
-					require.Contains(c.t, manifest.ErasureRefusal, "neither saved nor deleted 1 files")
-					require.Equal(c.t, first.GetStartTime(), manifest.GetDeletesTime())
-					summary = manifest.FindVolume(c.parseVolume(id))
-					require.EqualValues(c.t, 1, summary.GetMissingCount())
-				}
-				knownbug.ExpectFailure(c.t, "A restore serves deleted files of a volume that the cluster has lost", "the deleted file is live", func(t require.TestingT) {
-					require.Zero(t, summary.GetLiveCount(), "the deleted file is live")
-				})
-			})
-		})
-	}
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+		first := c.requireBackup(config)
+		c.deleteLastFile(servers[0], id)
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		for range 2 {
+			manifest, err := c.runBackup(config)
+			require.NotNil(c.t, manifest, err)
+			require.Contains(c.t, manifest.ErasureRefusal, "neither saved nor deleted 1 files")
+			require.Equal(c.t, first.GetStartTime(), manifest.GetDeletesTime())
+			require.EqualValues(c.t, 1, manifest.FindVolume(c.parseVolume(id)).GetMissingCount())
+			require.True(c.t, manifest.MayLackDeletes(), "a restore refuses the backup")
+		}
+	})
+}
+
+func TestDropAcrossADeclarationDeletesOnlyTheFilesOfAnUnwaivedVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		waivedID, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+		c.sealAllVolumes()
+		deletedID := c.saveFiles(1)[0]
+		c.requireBackup(config)
+		c.deleteLastFile(servers[0], deletedID)
+		c.replaceAllServers()
+		c.declareLoss()
+		require.NoError(c.t, c.tryAcceptLoss(waivedID))
+		for range 2 {
+			manifest := c.requireBackup(config)
+			require.Contains(c.t, manifest.ErasureRefusal, "neither saved nor deleted 1 files")
+			require.EqualValues(c.t, 1, manifest.FindVolume(c.parseVolume(waivedID)).GetLiveCount())
+			summary := manifest.FindVolume(c.parseVolume(deletedID))
+			require.Zero(c.t, summary.GetLiveCount())
+			require.NotZero(c.t, summary.GetOldestDeletionMs(), "the backup retains the deleted file")
+		}
+	})
 }
 
 func TestDropProvesNoDeleteIfTheHistoryDivergesDuringTheBackup(t *testing.T) {

@@ -61,9 +61,16 @@ func TestRemovedVotersWithUncommittedCopiesDenyOtherKeys(t *testing.T) {
 
 // newCluster3Bootstrap returns a bootstrap function whose cluster starts at cluster version 3.
 func newCluster3Bootstrap(t *testing.T) func(metaserver.Config) error {
+	return newVersionBootstrap(t, version.Cluster3)
+}
+
+// newVersionBootstrap needs a clusterVersion of at least 3.
+func newVersionBootstrap(t *testing.T, clusterVersion version.Cluster) func(metaserver.Config) error {
 	return func(config metaserver.Config) error {
 		state := metadatatest.New(t)
-		require.Nil(t, state.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3)}))
+		for next := version.Cluster3; next <= clusterVersion; next++ {
+			require.Nil(t, state.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(next)}))
+		}
 		return replog.Bootstrap(replog.Config{
 			ClusterID: clusterID, FS: config.FileSystem, Directory: config.Directory, Addresses: config.Addresses, NodeIndex: config.NodeIndex,
 			InitialState: replog.SeedHistory(state.CaptureChanges(), 0),

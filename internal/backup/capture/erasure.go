@@ -66,10 +66,7 @@ func (r refusal) joinTexts() string {
 
 // addMissingFiles adds a cause if a volume of manifest has files that the cluster has lost.
 func (r *refusal) addMissingFiles(manifest *repository.Manifest) (isAdded bool) {
-	var missingCount uint64
-	for _, summary := range manifest.Volumes {
-		missingCount += summary.MissingCount
-	}
+	missingCount := manifest.CountMissingFiles()
 	if missingCount > 0 {
 		description := fmt.Sprintf("the cluster had neither saved nor deleted %d files of the backup", missingCount)
 		r.addDivergence(manifest, repository.RefusalCause_MISSING_FILES, description)
@@ -82,7 +79,8 @@ func (b *backup) hasUnexplainedDrops() bool {
 	// An incomplete backup keeps the records of unavailable volumes, which may precede the divergence that it reports.
 	mayPrecedeDivergence := b.previous.GetOmission() != "" && readRefusal(b.previous).hasCause(repository.RefusalCause_DIVERGED_METADATA, "")
 	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
-	return b.start.HasDiverged || mayPrecedeDivergence || mayLackWaivers
+	// A declaration of loss removes no commit from the log, which lists the volumes that a waiver then drops.
+	return b.start.HasDiverged && !b.start.ContinuesLog || mayPrecedeDivergence || mayLackWaivers
 }
 
 // hasDeletesByDrop reports whether a dropped volume of manifest had live files in the previous backup.

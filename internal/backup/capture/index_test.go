@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func newIndexBackup(historyID int64, sequence uint64) *repository.IndexBackup {
@@ -57,4 +58,32 @@ func TestReplacedPointStaysLiveUntilAConfirmationOrItsRestore(t *testing.T) {
 		merged, _ = addIndexAfter(t, previous, restored, nil)
 		require.False(t, indexcopy.HasReplacedPoint(merged))
 	}
+}
+
+func newRestoredIndexBackup(rootID, parentID, historyID int64) *repository.IndexBackup {
+	return &repository.IndexBackup{Points: []*repository.IndexPoint{{RootHistoryId: rootID, ParentHistoryId: parentID, HistoryId: historyID}}}
+}
+
+func TestRestoredHistoryReplacesOnlyThePointsOfAnotherRoot(t *testing.T) {
+	isReplaced := func(previous, saved *repository.IndexBackup) bool {
+		merged, _ := addIndexAfter(t, previous, saved, nil)
+		return indexcopy.HasReplacedPoint(merged)
+	}
+	// Release 0.4.0 records no root.
+	for _, previous := range []*repository.IndexBackup{newRestoredIndexBackup(10, 10, 20), newIndexBackup(20, 1)} {
+		require.False(t, isReplaced(previous, newRestoredIndexBackup(10, 30, 40)), "two restores")
+		require.False(t, isReplaced(previous, newRestoredIndexBackup(0, 30, 40)), "two restores at cluster version 4")
+		require.True(t, isReplaced(previous, newRestoredIndexBackup(30, 30, 40)), "an empty start and a restore")
+		require.True(t, isReplaced(previous, newRestoredIndexBackup(30, 40, 50)), "an empty start and two restores")
+	}
+	require.True(t, isReplaced(newRestoredIndexBackup(10, 10, 20), newRestoredIndexBackup(5, 5, 6)), "an empty start with slow clocks")
+
+	replaced, _ := addIndexAfter(t, newRestoredIndexBackup(10, 10, 20), newRestoredIndexBackup(30, 30, 40), nil)
+	require.True(t, isReplaced(replaced, newRestoredIndexBackup(30, 50, 60)), "two restores of the successor")
+	require.False(t, isReplaced(replaced, newRestoredIndexBackup(10, 50, 60)), "two restores of the replaced index")
+
+	const title = "A restore omits the objects of an index that was replaced before cluster version 5"
+	knownbug.ExpectFailure(t, title, "Should be true", func(t require.TestingT) {
+		require.True(t, isReplaced(newRestoredIndexBackup(20, 0, 20), newRestoredIndexBackup(0, 40, 50)), "an empty start and two restores at cluster version 4")
+	})
 }

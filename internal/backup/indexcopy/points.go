@@ -53,9 +53,16 @@ func DescribeDivergence(previous, saved *repository.IndexBackup) string {
 func MarkReplacedPoints(previous, saved *repository.IndexBackup, isConfirmed bool) (isMarked bool) {
 	earlier, later := GetCurrentPoint(previous), GetCurrentPoint(saved)
 	continuesPoint := func(point *repository.IndexPoint) bool {
-		return later != nil && (later.HistoryId == point.HistoryId || later.ParentHistoryId == point.HistoryId)
+		hasSameRoot := later.GetParentHistoryId() != 0 && later.RootHistoryId != 0 && later.RootHistoryId == cmp.Or(point.RootHistoryId, point.HistoryId)
+		return later != nil && (later.HistoryId == point.HistoryId || later.ParentHistoryId == point.HistoryId || hasSameRoot)
 	}
-	isMarked = earlier != nil && !earlier.IsReplaced && later.GetParentHistoryId() == 0 && !continuesPoint(earlier)
+	// The restore of any history that the backup knows is an operator's choice to give up the later objects.
+	mayRestorePoint := func(point *repository.IndexPoint) bool {
+		isRootUnknown := later.RootHistoryId == 0 || point.RootHistoryId == 0 && later.RootHistoryId <= point.HistoryId // A restore raises the id.
+		return isRootUnknown || continuesPoint(point)
+	}
+	mayBeRestored := later.GetParentHistoryId() != 0 && slices.ContainsFunc(previous.GetPoints(), mayRestorePoint)
+	isMarked = earlier != nil && !earlier.IsReplaced && !mayBeRestored && !continuesPoint(earlier)
 	for _, point := range previous.GetPoints() {
 		point.IsReplaced = point.IsReplaced && !isConfirmed && !continuesPoint(point)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
+	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -55,7 +56,9 @@ func (h *Hold) Save(ctx context.Context, config SaveConfig) (saved *repository.I
 			err = errors.Join(archiveErr, err)
 		}
 	}
-	saved.Points, saved.Files = []*repository.IndexPoint{{HistoryId: point.HistoryID, ParentHistoryId: state.ParentHistoryId, Sequence: point.Sequence}}, files
+	saved.Points, saved.Files = []*repository.IndexPoint{{
+		HistoryId: point.HistoryID, ParentHistoryId: state.ParentHistoryId, RootHistoryId: names.GetRootHistoryID(state), Sequence: point.Sequence,
+	}}, files
 	if err != nil {
 		return saved, err
 	}

@@ -856,7 +856,9 @@ type IndexPoint struct {
 	// As in smalti.index.State. Release 0.4.0 omits it.
 	ParentHistoryId int64 `protobuf:"varint,5,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
 	// An empty index has replaced this state, and no operator has confirmed that. Its objects are live.
-	IsReplaced    bool `protobuf:"varint,6,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,6,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// The result of names.GetRootHistoryID. Release 0.4.0 omits it.
+	RootHistoryId int64 `protobuf:"varint,7,opt,name=root_history_id,json=rootHistoryId,proto3" json:"root_history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *IndexPoint) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *IndexPoint) GetRootHistoryId() int64 {
+	if x != nil {
+		return x.RootHistoryId
+	}
+	return 0
 }
 
 type IndexFile struct {
@@ -1388,7 +1397,7 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\vaccess_keys\x18\x03 \x03(\fR\n" +
 	"accessKeys\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x12;\n" +
-	"\x1aremoved_empty_object_count\x18\x05 \x01(\x04R\x17removedEmptyObjectCount\"\xee\x01\n" +
+	"\x1aremoved_empty_object_count\x18\x05 \x01(\x04R\x17removedEmptyObjectCount\"\x96\x02\n" +
 	"\n" +
 	"IndexPoint\x12\x1d\n" +
 	"\n" +
@@ -1398,7 +1407,8 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"\x11collected_time_ms\x18\x04 \x01(\x03R\x0fcollectedTimeMs\x12*\n" +
 	"\x11parent_history_id\x18\x05 \x01(\x03R\x0fparentHistoryId\x12\x1f\n" +
 	"\vis_replaced\x18\x06 \x01(\bR\n" +
-	"isReplaced\"\xc0\x01\n" +
+	"isReplaced\x12&\n" +
+	"\x0froot_history_id\x18\a \x01(\x03R\rrootHistoryId\"\xc0\x01\n" +
 	"\tIndexFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x06object\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06object\x12,\n" +

@@ -754,6 +754,11 @@ func (m *IndexPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RootHistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootHistoryId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsReplaced {
 		i--
 		if m.IsReplaced {
@@ -1480,6 +1485,9 @@ func (m *IndexPoint) SizeVT() (n int) {
 	}
 	if m.IsReplaced {
 		n += 2
+	}
+	if m.RootHistoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootHistoryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3608,6 +3616,25 @@ func (m *IndexPoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootHistoryId", wireType)
+			}
+			m.RootHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RootHistoryId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6507,6 +6534,25 @@ func (m *IndexPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootHistoryId", wireType)
+			}
+			m.RootHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RootHistoryId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -150,6 +150,19 @@ func (m *Manifest) GetDeletesTime() time.Time {
 	return time.UnixMilli(cmp.Or(m.GetOutdatedSinceMs(), m.GetStartTimeMs())).UTC()
 }
 
+// CountMissingFiles returns the number of live files that the cluster had neither saved nor deleted.
+func (m *Manifest) CountMissingFiles() (missingCount uint64) {
+	for _, summary := range m.GetVolumes() {
+		missingCount += summary.MissingCount
+	}
+	return missingCount
+}
+
+// MayLackDeletes reports whether a live file or object may have been deleted before the backup began.
+func (m *Manifest) MayLackDeletes() bool {
+	return m.GetOutdatedSinceMs() != 0 || m.CountMissingFiles() > 0 // Release 0.4.0 sets no OutdatedSinceMs.
+}
+
 // GetRangeID returns the id that decides which host of a shared backup or restore has the volume. The parts of an import share one.
 func (s *VolumeSummary) GetRangeID() uint32 { return cmp.Or(s.ImportSource, s.Volume) }
 

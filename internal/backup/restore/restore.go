@@ -27,6 +27,10 @@ const maxConcurrentRecords = 32
 
 var errNoIndex = errors.New("the backup has S3 buckets, so the new cluster needs a name index")
 
+// ErrLostDeletes refuses a backup for which Manifest.MayLackDeletes holds, unless Config.AcceptsLostDeletes is set.
+var ErrLostDeletes = errors.New("the backup has files or S3 objects whose deletes it could not read, and a restore would serve the deleted ones; " +
+	"list the deletes in --exclude, and pass --accept-lost-deletes")
+
 // Source is one generation of a backup.
 type Source struct {
 	Repository *repository.Repository
@@ -44,6 +48,8 @@ type Config struct {
 	Volumes *protocol.VolumeIDRange
 	// ExcludedIDs are restored as deleted.
 	ExcludedIDs []fileid.ID
+	// AcceptsLostDeletes permits the restore of files and objects that may have been deleted before the backup began.
+	AcceptsLostDeletes bool
 	// AccessKeys are the only S3 access keys that are restored, since the source may have revoked any after the backup.
 	AccessKeys []*schema.AccessKey
 	// ReadKeys has, by collection, the only read keys that are restored. Each other private collection gets a new one.
@@ -90,6 +96,9 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
 		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.restoreIndexAfterFinish(ctx))
 		return err == nil, err
+	}
+	if r.Manifest.MayLackDeletes() && !r.AcceptsLostDeletes {
+		return false, ErrLostDeletes
 	}
 	index, err := indexcopy.Connect(ctx, r.Cluster)
 	if err != nil {

@@ -295,8 +295,10 @@ type ClusterDescription struct {
 	// The volumes with Volume.may_lack_files, apart from those of unfinished uploads and of the index's archive.
 	IncompleteVolumes []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
 	ClusterVersion    uint32   `protobuf:"varint,22,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The log continues earlier_position, so only a declaration of loss can have set has_diverged. Release 0.4.0 omits it.
+	ContinuesLog  bool `protobuf:"varint,23,opt,name=continues_log,json=continuesLog,proto3" json:"continues_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterDescription) Reset() {
@@ -432,6 +434,13 @@ func (x *ClusterDescription) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ClusterDescription) GetContinuesLog() bool {
+	if x != nil {
+		return x.ContinuesLog
+	}
+	return false
 }
 
 // ClusterLoad is one node's estimate. It needs no majority.
@@ -1070,7 +1079,7 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"]\n" +
 	"\x16DescribeClusterRequest\x12C\n" +
-	"\x10earlier_position\x18\x01 \x01(\v2\x18.smalti.history.PositionR\x0fearlierPosition\"\xd4\x05\n" +
+	"\x10earlier_position\x18\x01 \x01(\v2\x18.smalti.history.PositionR\x0fearlierPosition\"\xf9\x05\n" +
 	"\x12ClusterDescription\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\fhas_diverged\x18\x02 \x01(\bR\vhasDiverged\x12(\n" +
@@ -1089,7 +1098,8 @@ const file_internal_cluster_protocol_backup_proto_rawDesc = "" +
 	"\x0frestore_refusal\x18\f \x01(\tR\x0erestoreRefusal\x12(\n" +
 	"\x10may_lack_volumes\x18\x14 \x01(\bR\x0emayLackVolumes\x12-\n" +
 	"\x12incomplete_volumes\x18\x15 \x03(\rR\x11incompleteVolumes\x12'\n" +
-	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion\"T\n" +
+	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rcontinues_log\x18\x17 \x01(\bR\fcontinuesLog\"T\n" +
 	"\vClusterLoad\x12\x1d\n" +
 	"\n" +
 	"disk_count\x18\x01 \x01(\rR\tdiskCount\x12&\n" +

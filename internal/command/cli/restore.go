@@ -22,18 +22,19 @@ import (
 
 // RestoreCommand is "smalti restore".
 type RestoreCommand struct {
-	Source        string   `arg:"" help:"A directory or s3://BUCKET/PREFIX."`
-	AcceptLoss    bool     `env:"-" group:"Whole cluster" help:"Accept that the uploads and deletes after the start of the last backup are undone."`
-	Exclude       string   `env:"-" group:"Whole cluster" type:"rawpath" placeholder:"FILE" help:"Ids that stay deleted, one on each line, or - for standard input."`
-	AccessKeys    []string `env:"-" group:"Whole cluster" placeholder:"ID" help:"Restore these S3 access keys. Name only keys that were not revoked since the backup."`
-	ReadKeys      []string `env:"-" group:"Whole cluster" placeholder:"COLLECTION" help:"Restore the read keys of these collections. Name only keys that were not replaced since the backup."`
-	PublicBuckets []string `env:"-" group:"Whole cluster" placeholder:"NAME" help:"Make these S3 buckets public. All others are restored as private."`
-	SkipDamaged   bool     `env:"-" group:"Whole cluster" help:"Finish without the files that cannot be restored. They then get 404."`
-	DeletedSince  string   `env:"-" group:"Deleted files" placeholder:"TIME" help:"Save the files that were deleted since then under new ids, such as 2027-01-09T12:00:00Z or 3h."`
-	IDs           string   `name:"ids" env:"-" group:"Deleted files" type:"rawpath" placeholder:"FILE" help:"Select these ids, one on each line, or - for standard input."`
-	Collection    []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the files of these collections, such as default."`
-	Bucket        []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the objects of these S3 buckets."`
-	Prefix        string   `env:"-" group:"Deleted files" help:"With --bucket, select only the names with this prefix."`
+	Source            string   `arg:"" help:"A directory or s3://BUCKET/PREFIX."`
+	AcceptLoss        bool     `env:"-" group:"Whole cluster" help:"Accept that the uploads and deletes after the start of the last backup are undone."`
+	AcceptLostDeletes bool     `env:"-" group:"Whole cluster" help:"Accept that files and S3 objects whose deletes the last backup could not read are served, unless --exclude lists them."`
+	Exclude           string   `env:"-" group:"Whole cluster" type:"rawpath" placeholder:"FILE" help:"Ids that stay deleted, one on each line, or - for standard input."`
+	AccessKeys        []string `env:"-" group:"Whole cluster" placeholder:"ID" help:"Restore these S3 access keys. Name only keys that were not revoked since the backup."`
+	ReadKeys          []string `env:"-" group:"Whole cluster" placeholder:"COLLECTION" help:"Restore the read keys of these collections. Name only keys that were not replaced since the backup."`
+	PublicBuckets     []string `env:"-" group:"Whole cluster" placeholder:"NAME" help:"Make these S3 buckets public. All others are restored as private."`
+	SkipDamaged       bool     `env:"-" group:"Whole cluster" help:"Finish without the files that cannot be restored. They then get 404."`
+	DeletedSince      string   `env:"-" group:"Deleted files" placeholder:"TIME" help:"Save the files that were deleted since then under new ids, such as 2027-01-09T12:00:00Z or 3h."`
+	IDs               string   `name:"ids" env:"-" group:"Deleted files" type:"rawpath" placeholder:"FILE" help:"Select these ids, one on each line, or - for standard input."`
+	Collection        []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the files of these collections, such as default."`
+	Bucket            []string `env:"-" group:"Deleted files" placeholder:"NAME" help:"Select the objects of these S3 buckets."`
+	Prefix            string   `env:"-" group:"Deleted files" help:"With --bucket, select only the names with this prefix."`
 	backupFlags
 }
 
@@ -54,8 +55,8 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	switch {
 	case c.DeletedSince == "" && (hasSelector || c.Prefix != ""):
 		return MarkUsageError(errors.New("--ids, --collection, --bucket and --prefix need --deleted-since"))
-	case c.DeletedSince != "" && (c.Exclude != "" || len(c.AccessKeys)+len(c.ReadKeys)+len(c.PublicBuckets) > 0 || c.SkipDamaged || c.Volumes != nil):
-		return MarkUsageError(errors.New("--exclude, --access-keys, --read-keys, --public-buckets, --skip-damaged and --volumes do not apply to --deleted-since"))
+	case c.DeletedSince != "" && (c.Exclude != "" || len(c.AccessKeys)+len(c.ReadKeys)+len(c.PublicBuckets) > 0 || c.SkipDamaged || c.AcceptLostDeletes || c.Volumes != nil):
+		return MarkUsageError(errors.New("--exclude, --access-keys, --read-keys, --public-buckets, --skip-damaged, --accept-lost-deletes and --volumes do not apply to --deleted-since"))
 	case c.DeletedSince != "" && !hasSelector, c.Prefix != "" && len(c.Bucket) == 0:
 		return MarkUsageError(errors.New("--deleted-since needs --ids, --collection or --bucket, and --prefix needs --bucket"))
 	}
@@ -111,11 +112,7 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 	if source.Manifest.OutdatedSinceMs != 0 {
 		loss += fmt.Sprintf("; some volumes or S3 names were unavailable or lost, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
 	}
-	var missingCount uint64
-	for _, summary := range source.Manifest.Volumes {
-		missingCount += summary.MissingCount
-	}
-	if missingCount > 0 {
+	if missingCount := source.Manifest.CountMissingFiles(); missingCount > 0 {
 		loss += fmt.Sprintf("; %d files are restored that the cluster no longer had, and that may have been either lost or deleted", missingCount)
 	}
 	accessKeys, err := c.selectAccessKeys(source)
@@ -130,12 +127,16 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 		return MarkUsageError(errors.New("--public-buckets: the backup has no bucket"))
 	}
 	if !c.AcceptLoss {
-		return MarkUsageError(fmt.Errorf("%s; pass --accept-loss to restore it into a cluster with --first-volume-id %d", loss, uint64(source.Manifest.VolumeCeiling)+1))
+		flags := "--accept-loss"
+		if source.Manifest.MayLackDeletes() {
+			flags += " and --accept-lost-deletes"
+		}
+		return MarkUsageError(fmt.Errorf("%s; pass %s to restore it into a cluster with --first-volume-id %d", loss, flags, uint64(source.Manifest.VolumeCeiling)+1))
 	}
 	fmt.Fprintf(os.Stderr, "Restoring. The %s.\n", loss)
 	isFinished, err := restore.Run(ctx, restore.Config{
 		Source: source, Cluster: cluster, Volumes: c.getRange(), ExcludedIDs: excludedIDs, AccessKeys: accessKeys, SkipsDamage: c.SkipDamaged,
-		ReadKeys: readKeys, PublicBuckets: c.PublicBuckets,
+		ReadKeys: readKeys, PublicBuckets: c.PublicBuckets, AcceptsLostDeletes: c.AcceptLostDeletes,
 		OnPublicBucket: func(name string) {
 			if !slices.Contains(c.PublicBuckets, name) {
 				fmt.Fprintf(os.Stderr, "Omitted: the public access to the bucket %s. Unless it was made private, name it in --public-buckets.\n", name)
@@ -146,6 +147,8 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 		},
 	})
 	switch {
+	case errors.Is(err, restore.ErrLostDeletes):
+		return MarkUsageError(fmt.Errorf("nothing was changed: %w", err))
 	case err != nil:
 		return err
 	case isFinished:

@@ -94,6 +94,9 @@ func (t *transaction) applyCommand(command *schema.Command) *schema.Result {
 	case *schema.Command_MarkOwnedKeys:
 		t.markOwnedKeys(kind.MarkOwnedKeys)
 	case *schema.Command_RecordRestore:
+		if t.state.ClusterVersion >= uint32(version.Cluster5) {
+			t.state.RootHistoryId = GetRootHistoryID(t.state)
+		}
 		t.state.LastAbandonedId, t.state.Holds = t.state.LastId, nil
 		t.state.LastId += restoreIDGap
 		t.state.ParentHistoryId, t.state.HistoryId = cmp.Or(t.state.HistoryId, t.state.ParentHistoryId), 0

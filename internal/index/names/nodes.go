@@ -68,6 +68,20 @@ func AwaitsHistoryID(state *schema.State) bool {
 	return state.HistoryId == 0 && state.ParentHistoryId != 0
 }
 
+// GetRootHistoryID returns the history that began on an empty index, and from which state descends by any number of restores.
+// It returns 0 if that is unknown, as after two restores below cluster version 5.
+func GetRootHistoryID(state *schema.State) int64 {
+	switch {
+	case state.RootHistoryId != 0:
+		return state.RootHistoryId
+	case state.ParentHistoryId == 0:
+		return state.HistoryId
+	case state.LastAbandonedId < restoreIDGap: // The parent was never restored.
+		return state.ParentHistoryId
+	}
+	return 0
+}
+
 // chooseHistoryID returns an id above that of the parent, or 0 if there is none yet. It depends on timeMs, the time
 // of the new reports, so that two restores of one point differ. The restored log time may be ahead of timeMs.
 func chooseHistoryID(state *schema.State, timeMs int64) int64 {

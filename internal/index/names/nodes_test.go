@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/names"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
@@ -24,5 +25,27 @@ func TestRestoresOfAPointThatIsAheadGetDistinctHistoryIDs(t *testing.T) {
 		require.Greater(t, first.HistoryId, first.ParentHistoryId)
 		require.Greater(t, second.HistoryId, first.HistoryId)
 		require.Zero(t, restorePoint(version.Cluster4, offset).HistoryId)
+	}
+}
+
+func TestRootHistoryOutlastsRestores(t *testing.T) {
+	for _, clusterVersion := range []version.Cluster{version.Cluster4, version.Cluster5} {
+		g := newGateway(t)
+		g.applyKind(&schema.RaiseVersion{ClusterVersion: uint32(clusterVersion)})
+		rootID := g.readState().HistoryId
+		require.NotZero(t, rootID)
+		for restoreCount := range 4 {
+			state := g.readState()
+			if clusterVersion == version.Cluster4 {
+				require.Zero(t, state.RootHistoryId, "release 0.4.0 computes another digest")
+			}
+			if clusterVersion == version.Cluster4 && restoreCount >= 2 {
+				require.Zero(t, names.GetRootHistoryID(state))
+			} else {
+				require.Equal(t, rootID, names.GetRootHistoryID(state))
+			}
+			g.applyKind(&schema.RecordRestore{})
+			g.advanceTime(time.Second)
+		}
 	}
 }

@@ -302,6 +302,8 @@ type State struct {
 	HistoryId int64 `protobuf:"varint,10,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The history that was restored, or 0.
 	ParentHistoryId int64 `protobuf:"varint,11,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
+	// From cluster version 5 on, a restore sets it to the result of names.GetRootHistoryID.
+	RootHistoryId int64 `protobuf:"varint,12,opt,name=root_history_id,json=rootHistoryId,proto3" json:"root_history_id,omitempty"`
 	// As in the first LoadRows, or 0.
 	LoadId    uint64 `protobuf:"fixed64,20,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
 	IsLoading bool   `protobuf:"varint,21,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
@@ -421,6 +423,13 @@ func (x *State) GetHistoryId() int64 {
 func (x *State) GetParentHistoryId() int64 {
 	if x != nil {
 		return x.ParentHistoryId
+	}
+	return 0
+}
+
+func (x *State) GetRootHistoryId() int64 {
+	if x != nil {
+		return x.RootHistoryId
 	}
 	return 0
 }
@@ -2568,7 +2577,7 @@ var File_internal_index_schema_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
-	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xb0\x05\n" +
+	" internal/index/schema/rows.proto\x12\fsmalti.index\x1a\"internal/log/history/history.proto\"\xd8\x05\n" +
 	"\x05State\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12'\n" +
@@ -2582,7 +2591,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\n" +
 	" \x01(\x03R\thistoryId\x12*\n" +
-	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\x12\x17\n" +
+	"\x11parent_history_id\x18\v \x01(\x03R\x0fparentHistoryId\x12&\n" +
+	"\x0froot_history_id\x18\f \x01(\x03R\rrootHistoryId\x12\x17\n" +
 	"\aload_id\x18\x14 \x01(\x06R\x06loadId\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x15 \x01(\bR\tisLoading\x12)\n" +

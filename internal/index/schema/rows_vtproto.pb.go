@@ -110,6 +110,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.RootHistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootHistoryId))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ParentHistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentHistoryId))
 		i--
@@ -2040,6 +2045,9 @@ func (m *State) SizeVT() (n int) {
 	if m.ParentHistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParentHistoryId))
 	}
+	if m.RootHistoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootHistoryId))
+	}
 	if m.LoadId != 0 {
 		n += 10
 	}
@@ -3095,6 +3103,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ParentHistoryId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootHistoryId", wireType)
+			}
+			m.RootHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RootHistoryId |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8252,6 +8279,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ParentHistoryId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootHistoryId", wireType)
+			}
+			m.RootHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RootHistoryId |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

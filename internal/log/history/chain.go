@@ -33,6 +33,8 @@ type Chain struct {
 	recentStart uint64
 	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
 	GetNextVolume func() uint32
+	// GetVolumeCeiling is the same for Position.VolumeCeiling.
+	GetVolumeCeiling func() uint32
 	// DescribeLoss, unless nil, sets the loss epochs and IsMigrating of a Position. It must be set before any concurrent use.
 	DescribeLoss func(*Position)
 }
@@ -91,6 +93,9 @@ func (c *Chain) GetPosition() *Position {
 	}
 	if c.GetNextVolume != nil {
 		position.NextVolume = c.GetNextVolume()
+	}
+	if c.GetVolumeCeiling != nil {
+		position.VolumeCeiling = c.GetVolumeCeiling()
 	}
 	return position
 }

@@ -49,6 +49,13 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VolumeCeiling != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeCeiling))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MinLossId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinLossId))
@@ -294,6 +301,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.MinLossId != 0 {
 		n += 10
+	}
+	if m.VolumeCeiling != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeCeiling))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -562,6 +572,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MinLossId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCeiling", wireType)
+			}
+			m.VolumeCeiling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeCeiling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1124,6 +1153,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MinLossId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCeiling", wireType)
+			}
+			m.VolumeCeiling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeCeiling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

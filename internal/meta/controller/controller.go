@@ -292,6 +292,8 @@ func (c *Controller) assessCapacity(planner *scheduler.Planner) {
 	// ErrNoVolumeSpace alone is no fault: the reservations of writable volumes may take all the space of a small cluster.
 	if isOutOfSpace || errors.Is(err, scheduler.ErrTooFewDomains) {
 		c.creationError.Store(&err)
+	} else if err := c.state.CheckNextVolumeID(); err != nil {
+		c.creationError.Store(&err)
 	} else {
 		c.creationError.Store(nil)
 	}

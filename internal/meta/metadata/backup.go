@@ -17,8 +17,16 @@ const maxTargetCount = 1024
 
 func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
 
-// GetBackupRecord returns nil unless a backup has begun, or a waiver has dropped a volume, since the bootstrap or the last rebuild. The caller must not modify the result.
+// GetBackupRecord returns nil unless a backup has begun, or a waiver has dropped a volume. A rebuild keeps only the ceiling. The caller must not modify the result.
 func (s *State) GetBackupRecord() *protocol.BackupRecord { return s.current.Load().backup.Load() }
+
+// GetPublishedCeiling returns history.Position.VolumeCeiling.
+func (s *State) GetPublishedCeiling() uint32 {
+	if s.ClusterVersion() < version.Cluster5 {
+		return 0
+	}
+	return s.GetBackupRecord().GetVolumeCeiling()
+}
 
 func (t transition) recordBackup(record *protocol.BackupRecord) error {
 	if err := t.state.CheckFinalized(); err != nil {
@@ -60,6 +68,9 @@ func (s *State) ListIncompleteVolumes() (ids []uint32) {
 	}
 	return ids
 }
+
+// CheckNextVolumeID returns an error if the ceiling permits no further volume, as when rebuilds have skipped the remaining ids.
+func (s *State) CheckNextVolumeID() error { return s.current.Load().checkCeiling(s.NextVolumeID()) }
 
 // checkCeiling keeps the cluster from using a volume id that a cluster restored from its backup may use too.
 func (c *contents) checkCeiling(id uint32) error {

@@ -77,6 +77,8 @@ type RecoveredCluster struct {
 	Collections    *collection.Set
 	// Groups has those of all stripes, with the ids from 1 on.
 	Groups []*Group
+	// VolumeCeiling is as in protocol.BackupRecord. NextVolume may exceed it.
+	VolumeCeiling uint32
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -86,6 +88,9 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.nextVolume.Store(r.NextVolume)
 	c.lastRestart.Store(&RestartRecord{Count: 1, NextVolume: r.NextVolume}) // Every volume needs a confirmation.
 	c.loss.Store(r.Loss)
+	if r.VolumeCeiling != 0 {
+		c.backup.Store(&protocol.BackupRecord{VolumeCeiling: r.VolumeCeiling})
+	}
 	c.collections.Store(r.Collections)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)

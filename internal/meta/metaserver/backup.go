@@ -63,7 +63,8 @@ func (s *Server) serveDescribeCluster(ctx context.Context, request *protocol.Des
 		MayLackVolumes: s.state.HasUnseenVolumes() || !s.IsHistoryConfirmed(), IncompleteVolumes: s.state.ListIncompleteVolumes(),
 	}
 	if earlier := request.EarlierPosition; earlier != nil {
-		description.HasDiverged = s.log.History().Compare(earlier) != history.Contained || earlier.LossEpoch != description.Position.GetLossEpoch()
+		description.ContinuesLog = s.log.History().Compare(earlier) == history.Contained
+		description.HasDiverged = !description.ContinuesLog || earlier.LossEpoch != description.Position.GetLossEpoch()
 	}
 	description.RestoreId, description.IsRestoring = s.state.GetRestore()
 	if err := s.state.CheckRestorable(); err != nil {

@@ -190,6 +190,9 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 				p.hasSyncedDeletes = p.hasSyncedDeletes || !position.IsMigrating
 				p.highestVolume = max(p.highestVolume, position.NextVolume-1)
 			}
+			if incarnation == 0 || position.Incarnation == incarnation {
+				p.cluster.VolumeCeiling = max(p.cluster.VolumeCeiling, position.VolumeCeiling)
+			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
 				p.predecessors = append(p.predecessors, position.Incarnation)

@@ -63,7 +63,7 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 		state: state, log: log, peers: environment.Peers, process: rand.Uint64(), startedEmpty: !state.KeepsHistory(),
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
 	}
-	log.History().GetNextVolume = state.NextVolumeID
+	log.History().GetNextVolume, log.History().GetVolumeCeiling = state.NextVolumeID, state.GetPublishedCeiling
 	protocol.AnnounceServer.Handle(environment.RPC, s.recordAnnouncement)
 	protocol.DescribeSource.Handle(environment.RPC, s.describeSource)
 	protocol.ListEvidence.Handle(environment.RPC, func(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
