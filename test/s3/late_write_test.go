@@ -2,9 +2,11 @@ package s3
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +39,9 @@ func TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne(t *testing.T) {
 	cluster.Resume(c.Gateways[0])
 	for _, connection := range connections {
 		response, err := io.ReadAll(connection)
+		if errors.Is(err, syscall.ECONNRESET) && len(response) == 0 {
+			continue // After a long pause, the gateway refuses a closed connection before it parses the request.
+		}
 		require.NoError(t, err)
 		require.True(t, bytes.HasPrefix(response, []byte("HTTP/1.1 503")), "response: %s", response)
 	}
