@@ -23,20 +23,29 @@ Meanwhile the index refuses the batches of gateways of 0.4.0 that would move tha
   Otherwise it sends the next byte of `HTTP/1.1 `, and waits for TCP's acknowledgment, which a closed or unreachable socket never sends. A write that needs a tenth probe gets 503.
   An interim response would do the same, but HTTP/1.0 has none, and some proxies take an unrequested one for the final response.
 
-**What remains.** These pairs of executions give every node the same bytes at the same times. In both, a write B with the signed date 10:00:05 is applied at 10:00:05, and a request A for the same key arrives at 10:00:10 from a proxy, which acknowledges probes.
+**Signed dates.** A second model reviewer noticed that a request which is signed in its headers may get 503, since its client signs it again.
+Each fence keeps the latest signed dates of 16 objects or parts. The index refuses a write with an earlier date if it is over 5 s late, not counting the transfer of its body.
+That alone would starve a client with a slow clock beside any other writer of the key. So the fence also keeps the refusal, and passes a later attempt with the same content that is at most 2 s less late.
+A live client's attempts are equally late. Those that a proxy releases together are not.
+
+With boto3 1.43, kept PUTs, three kept attempts of one PUT and a kept DELETE all got 503. Ten writers, nine of them on one key, with clocks from 10 minutes slow to 5 minutes fast, had no failure in 1,341 writes; 100 took a second attempt.
+So did the AWS CLI's single and multipart uploads and its delete, with a clock 5 minutes slow.
+
+**What remains.** These pairs of executions give every node the same bytes at the same times. In each, a write B is applied, and then a request A for the same key arrives from a proxy, which acknowledges probes.
 
 | A has | Execution that must refuse A | Execution that must apply A |
 |---|---|---|
-| The date 10:00:00, and no retry that has arrived | Its caller gave up and sent B, while the proxy kept A | Another host with the same access key, whose clock is 10 s slow, has just sent A |
-| A presigned URL of 10:00:00 | The same | A browser has just used the URL |
+| A presigned URL or a form | Its caller gave up and sent B, while the proxy kept A | A browser has just used the URL |
+| The date of B | The same, within one second | Another thread has just sent A |
+| An earlier attempt that was refused, and the same delay of 60 s | The proxy delays every attempt by 60 s | A host whose clock is 60 s slow has repeated the write |
+| A body whose end is late | The proxy has kept that end | The client's link is slow |
 
-So the date can ask for a probe, but cannot refuse a write: S3 permits 15 minutes of skew. Such a request lives for 15 minutes after its signature, or until its presigned URL expires.
+A write is also not refused while it is under 5 s late, which spares concurrent writers and paused gateways; after about a million later writes; if its clock is ahead by its delay; or if it changes a bucket.
 Behind a partition, a later write can still be replaced if it began within 0.5 s of that evidence, or within 2 s of the signed date of a request that was itself delayed.
 A batch that has left its gateway lives until that gateway's next one, or until its lease expires; its fence protects later writes.
 
-**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry` and `TestOnlyAReachableClientsDelayedWriteTakesEffect` in `test/s3`.
+**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry`, `TestOnlyAReachableClientsDelayedWriteTakesEffect` and `TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt` in `test/s3`. `TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt` in `internal/index/names`.
 
 **Cost.** One more row and two system calls for each write, a row read for each write of an SDK, and a second command for a write whose fence has moved, as with concurrent writers of one key.
 A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
-
-**Left to try,** as a second model's review found by reading. A write that is signed in headers may get a retryable 503, after which a slow client signs again. So the index could refuse one whose signed date precedes that of the key's last write, at a cost under clock skew. The argument above holds only for presigned URLs, and within one second.
+The dates add up to 130 bytes to the fence that each write saves. A client whose clock is over 5 s slow, or whose upload a proxy buffers for that long, sends a write twice if another client has just written its key.

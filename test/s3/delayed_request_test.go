@@ -1,8 +1,11 @@
 package s3
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +29,54 @@ func TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry(t *testing.T) {
 		require.Equal(t, "later", string(first.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
 		first.expectStatus(status, method, "/photos/cover", nil, describeAttempt(method, "attempt=4; max=5")...)
 	}
+}
+
+// withClockOffset signs as a slow clock does, or as if a proxy had kept the request for -offset.
+func (g *gatewayClient) withClockOffset(offset time.Duration) *gatewayClient {
+	shifted := *g
+	shifted.ClockOffset = offset
+	return &shifted
+}
+
+func TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := newGatewayClient(t, c, 0)
+	late, kept := newGatewayClient(t, c, 1).withClockOffset(-5*time.Minute), newGatewayClient(t, c, 1).withClockOffset(-time.Minute)
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	for _, content := range []string{"first", "second"} {
+		late.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte(content))
+	}
+	g.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("later"))
+	g.expectStatus(http.StatusNoContent, "DELETE", "/photos/deleted", nil)
+
+	deletion := []byte("<Delete><Object><Key>cover</Key></Object></Delete>")
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/deleted", []byte("late"))
+	late.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil)
+	late.expectStatus(http.StatusServiceUnavailable, "POST", "/photos?delete", deletion)
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"))
+	kept.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late")) // A retry that the proxy kept too.
+	require.Equal(t, "later", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
+	g.expectStatus(http.StatusNotFound, "GET", "/photos/deleted", nil)
+
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("other content"))
+	late.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
+	require.Equal(t, "late", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
+}
+
+func TestSlowUploadIsNotLate(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	request, err := g.NewRequest(t.Context(), "PUT", "/photos/cover", []byte("slow"))
+	require.NoError(t, err)
+	request.Body = io.NopCloser(io.MultiReader(strings.NewReader("sl"), hookReader(func() {
+		time.Sleep(6 * time.Second)
+		g.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("concurrent"))
+	}), strings.NewReader("ow")))
+	response, err := g.ExchangeRequest(request)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.Status)
 }
 
 func TestWriteThatAProxyHasDelayedDoesNotReplaceALaterOne(t *testing.T) {

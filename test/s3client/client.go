@@ -23,6 +23,8 @@ type Client struct {
 	// Endpoint is a URL without a path.
 	Endpoint             string
 	AccessKey, SecretKey string
+	// ClockOffset is added to the signed date.
+	ClockOffset time.Duration
 	// Transport defaults to http.DefaultTransport.
 	Transport http.RoundTripper
 }
@@ -75,7 +77,7 @@ func (c *Client) ExchangeRequest(request *http.Request) (*Response, error) {
 
 // signRequest adds a signature of version 4. The payload is unsigned unless a header has its hash.
 func (c *Client) signRequest(request *http.Request) {
-	timestamp := time.Now().UTC().Format("20060102T150405Z")
+	timestamp := time.Now().Add(c.ClockOffset).UTC().Format("20060102T150405Z")
 	payloadHash := cmp.Or(request.Header.Get("X-Amz-Content-Sha256"), "UNSIGNED-PAYLOAD")
 	request.Header.Set("X-Amz-Date", timestamp)
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)

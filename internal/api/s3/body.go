@@ -48,7 +48,8 @@ func (r *request) openBody(maxSize int64, declared checksum.Declared) (reader *p
 	if expected.MD5, err = parseContentMD5(r.Header); err != nil {
 		return nil, err
 	}
-	var source io.Reader = clientBody{r.Body}
+	r.body.source = r.Body
+	var source io.Reader = clientBody{&r.body}
 	switch payloadHash := r.Header.Get(signature.PayloadHeader); {
 	case strings.HasPrefix(payloadHash, "STREAMING-"):
 		if source, err = r.decodeChunks(source, payloadHash, &expected); err != nil {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/mosaic-lens/smalti/internal/api/s3/signature"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/httpserver"
 )
@@ -30,17 +32,29 @@ type origin struct {
 	hasProbe bool
 	// signingTime is zero for a presigned URL or a form.
 	signingTime time.Time
+	contentID   uint64
+	body        *timedBody
 	// acknowledgmentTime is nil until a probe has succeeded.
 	acknowledgmentTime atomic.Pointer[time.Time]
 }
 
 func (r *request) newOrigin() *origin {
-	o := &origin{response: &r.response}
+	o := &origin{response: &r.response, body: &r.body}
 	o.probe, o.hasProbe = httpserver.NewProbe(r.writer)
 	if r.signature != nil {
 		o.attempt, o.signingTime = parseAttempt(r.Header, r.signature.AccessKeyID), r.signature.HeaderTime
+		o.contentID = hashContent(r.Request, r.signature.AccessKeyID)
 	}
 	return o
+}
+
+// hashContent covers only what a client keeps when it repeats a request.
+func hashContent(r *http.Request, accessKeyID string) uint64 {
+	hash := xxh3.HashStringSeed(accessKeyID, uint64(r.ContentLength))
+	for _, value := range [...]string{r.Method, r.Header.Get(signature.PayloadHeader), r.Header.Get("Content-Md5"), r.Header.Get("X-Amz-Checksum-Crc32")} {
+		hash = xxh3.HashStringSeed(value, hash)
+	}
+	return hash
 }
 
 // parseAttempt reads the headers of AWS's SDKs, such as "amz-sdk-request: attempt=2; max=3". It returns nil without them.
@@ -56,6 +70,31 @@ func parseAttempt(header http.Header, accessKeyID string) *schema.Attempt {
 }
 
 func (o *origin) GetAttempt() *schema.Attempt { return o.attempt }
+
+func (o *origin) DescribeSignedRequest() *schema.SignedRequest {
+	if o.signingTime.IsZero() {
+		return nil
+	}
+	delay := time.Since(o.signingTime) - time.Duration(o.body.transferTime.Load())
+	return &schema.SignedRequest{SigningTimeUnix: uint32(o.signingTime.Unix()), DelayMs: delay.Milliseconds(), ContentId: o.contentID}
+}
+
+// timedBody measures the transfer of a request's body.
+type timedBody struct {
+	source        io.Reader
+	firstReadTime time.Time
+	// transferTime is the time.Duration from the start of the first read to the end of the last.
+	transferTime atomic.Int64
+}
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	if b.firstReadTime.IsZero() {
+		b.firstReadTime = time.Now()
+	}
+	count, err := b.source.Read(buffer)
+	b.transferTime.Store(int64(time.Since(b.firstReadTime)))
+	return count, err
+}
 
 // NeedsProbe trusts the recent arrival of a request only if that cannot have spent long in the network.
 func (o *origin) NeedsProbe() bool {

@@ -29,6 +29,7 @@ type request struct {
 	// signature is nil in an anonymous request.
 	signature *signature.Signature
 	session   *objects.Session
+	body      timedBody
 	// reservedBytes is the sum of the calls of reserveMemory.
 	reservedBytes int
 

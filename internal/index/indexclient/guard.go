@@ -21,6 +21,8 @@ var errProbeRequired = errors.New("the client must be probed before its write is
 type Origin interface {
 	// GetAttempt returns nil unless the client numbers its attempts.
 	GetAttempt() *schema.Attempt
+	// DescribeSignedRequest returns nil unless the client dates each attempt. Any goroutine may call it.
+	DescribeSignedRequest() *schema.SignedRequest
 	// NeedsProbe reports whether the client may have given up, although no close has arrived. Any goroutine may call it.
 	NeedsProbe() bool
 	// ProbeClient returns nil once the client has shown that it still waits.
@@ -53,7 +55,7 @@ func (r *request) setGuard(baseSequence, firstRefusalSequence uint64) {
 		Guard: &schema.WriteGuard{BaseSequence: baseSequence, FirstRefusalSequence: firstRefusalSequence, Id: r.guardID},
 	}
 	if r.origin != nil {
-		r.operation.Guard.Attempt = r.origin.GetAttempt()
+		r.operation.Guard.Attempt, r.operation.Guard.SignedRequest = r.origin.GetAttempt(), r.origin.DescribeSignedRequest()
 	}
 }
 

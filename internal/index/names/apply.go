@@ -119,6 +119,9 @@ func (t *transaction) applyOperation(lease *leaseRow, operation *schema.Operatio
 	if !t.recordAttempt(operation) {
 		return schema.Status_SUPERSEDED
 	}
+	if !t.checkSigningTime(operation) {
+		return schema.Status_SIGNED_EARLIER
+	}
 	if !t.passFence(operation) {
 		return schema.Status_OVERTAKEN
 	}

@@ -20,13 +20,17 @@ const (
 
 // makeFenceKey requires operation.HasFence. Buckets, access keys and settings share one fence.
 func makeFenceKey(operation *schema.Operation) []byte {
-	var hash uint64
+	return makeNumberedKey(fenceTable, hashFencedName(operation)%fenceCount, "")
+}
+
+// hashFencedName returns 0 unless operation writes an object or a part.
+func hashFencedName(operation *schema.Operation) uint64 {
 	if bucketID, name := getChangedName(operation); name != "" {
-		hash = hashName(bucketID, name)
+		return hashName(bucketID, name)
 	} else if part := operation.GetPutPart(); part != nil {
-		hash = xxh3.HashSeed(part.Upload.Id, uint64(part.Number))
+		return xxh3.HashSeed(part.Upload.Id, uint64(part.Number))
 	}
-	return makeNumberedKey(fenceTable, hash%fenceCount, "")
+	return 0
 }
 
 // getGuardSequence returns the sequence of the command, or 0 while the index has no fences.
@@ -85,9 +89,10 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 		}
 	}
 	if !isReserved || guard.GetId() == fence.ReservedId {
-		fence = &schema.Fence{Sequence: fence.Sequence}
+		fence = &schema.Fence{Sequence: fence.Sequence, SigningTimes: fence.SigningTimes, LateRefusals: fence.LateRefusals}
 	}
 	fence.Sequence = max(fence.Sequence, startedBefore)
+	t.recordSigningTime(fence, operation)
 	t.writeRow(key, fence)
 	return true
 }

@@ -1434,7 +1434,9 @@ type WriteGuard struct {
 	// Random, and the same in each repetition.
 	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	// Set if the caller numbers its attempts. The operation gets SUPERSEDED if a higher one for the same Fence came first.
-	Attempt       *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Set if the caller has signed a date. A late operation can get SIGNED_EARLIER if an applied write has a later one.
+	SignedRequest *SignedRequest `protobuf:"bytes,5,opt,name=signed_request,json=signedRequest,proto3" json:"signed_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1495,13 @@ func (x *WriteGuard) GetId() uint64 {
 func (x *WriteGuard) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *WriteGuard) GetSignedRequest() *SignedRequest {
+	if x != nil {
+		return x.SignedRequest
 	}
 	return nil
 }
@@ -3054,13 +3063,14 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\frelease_hold\x18\x17 \x01(\v2\x19.smalti.index.ReleaseHoldH\x00R\vreleaseHold\x12A\n" +
 	"\x0fchange_settings\x18\x18 \x01(\v2\x16.smalti.index.SettingsH\x00R\x0echangeSettings\x125\n" +
 	"\tload_rows\x18( \x01(\v2\x16.smalti.index.LoadRowsH\x00R\bloadRowsB\x06\n" +
-	"\x04kind\"\xa8\x01\n" +
+	"\x04kind\"\xec\x01\n" +
 	"\n" +
 	"WriteGuard\x12#\n" +
 	"\rbase_sequence\x18\x01 \x01(\x04R\fbaseSequence\x124\n" +
 	"\x16first_refusal_sequence\x18\x02 \x01(\x04R\x14firstRefusalSequence\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12/\n" +
-	"\aattempt\x18\x04 \x01(\v2\x15.smalti.index.AttemptR\aattempt\"'\n" +
+	"\aattempt\x18\x04 \x01(\v2\x15.smalti.index.AttemptR\aattempt\x12B\n" +
+	"\x0esigned_request\x18\x05 \x01(\v2\x1b.smalti.index.SignedRequestR\rsignedRequest\"'\n" +
 	"\n" +
 	"ClaimFiles\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\fR\afileIds\")\n" +
@@ -3226,13 +3236,14 @@ var file_internal_index_schema_commands_proto_goTypes = []any{
 	(*AccessKey)(nil),        // 44: smalti.index.AccessKey
 	(*Settings)(nil),         // 45: smalti.index.Settings
 	(*Attempt)(nil),          // 46: smalti.index.Attempt
-	(*Content)(nil),          // 47: smalti.index.Content
-	(*Metadata)(nil),         // 48: smalti.index.Metadata
-	(*Pair)(nil),             // 49: smalti.index.Pair
-	(*Checksum)(nil),         // 50: smalti.index.Checksum
-	(*MultipartTarget)(nil),  // 51: smalti.index.MultipartTarget
-	(*ResumableTarget)(nil),  // 52: smalti.index.ResumableTarget
-	(*BucketConfig)(nil),     // 53: smalti.index.BucketConfig
+	(*SignedRequest)(nil),    // 47: smalti.index.SignedRequest
+	(*Content)(nil),          // 48: smalti.index.Content
+	(*Metadata)(nil),         // 49: smalti.index.Metadata
+	(*Pair)(nil),             // 50: smalti.index.Pair
+	(*Checksum)(nil),         // 51: smalti.index.Checksum
+	(*MultipartTarget)(nil),  // 52: smalti.index.MultipartTarget
+	(*ResumableTarget)(nil),  // 53: smalti.index.ResumableTarget
+	(*BucketConfig)(nil),     // 54: smalti.index.BucketConfig
 }
 var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	41, // 0: smalti.index.Command.witnessed_position:type_name -> smalti.history.Position
@@ -3276,33 +3287,34 @@ var file_internal_index_schema_commands_proto_depIdxs = []int32{
 	45, // 38: smalti.index.Operation.change_settings:type_name -> smalti.index.Settings
 	39, // 39: smalti.index.Operation.load_rows:type_name -> smalti.index.LoadRows
 	46, // 40: smalti.index.WriteGuard.attempt:type_name -> smalti.index.Attempt
-	19, // 41: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
-	47, // 42: smalti.index.PutObject.content:type_name -> smalti.index.Content
-	48, // 43: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
-	49, // 44: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
-	19, // 45: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
-	48, // 46: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
-	49, // 47: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
-	50, // 48: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
-	19, // 49: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
-	51, // 50: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
-	52, // 51: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
-	24, // 52: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
-	25, // 53: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
-	47, // 54: smalti.index.PutPart.content:type_name -> smalti.index.Content
-	25, // 55: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
-	19, // 56: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
-	28, // 57: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
-	50, // 58: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
-	25, // 59: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
-	47, // 60: smalti.index.AppendPart.content:type_name -> smalti.index.Content
-	53, // 61: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
-	40, // 62: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	47, // 41: smalti.index.WriteGuard.signed_request:type_name -> smalti.index.SignedRequest
+	19, // 42: smalti.index.PutObject.condition:type_name -> smalti.index.Condition
+	48, // 43: smalti.index.PutObject.content:type_name -> smalti.index.Content
+	49, // 44: smalti.index.PutObject.metadata:type_name -> smalti.index.Metadata
+	50, // 45: smalti.index.PutObject.tags:type_name -> smalti.index.Pair
+	19, // 46: smalti.index.UpdateObject.condition:type_name -> smalti.index.Condition
+	49, // 47: smalti.index.UpdateObject.metadata:type_name -> smalti.index.Metadata
+	50, // 48: smalti.index.UpdateObject.tags:type_name -> smalti.index.Pair
+	51, // 49: smalti.index.UpdateObject.checksum:type_name -> smalti.index.Checksum
+	19, // 50: smalti.index.DeleteObject.condition:type_name -> smalti.index.Condition
+	52, // 51: smalti.index.CreateUpload.multipart:type_name -> smalti.index.MultipartTarget
+	53, // 52: smalti.index.CreateUpload.resumable:type_name -> smalti.index.ResumableTarget
+	24, // 53: smalti.index.CreateUpload.token_use:type_name -> smalti.index.TokenUse
+	25, // 54: smalti.index.PutPart.upload:type_name -> smalti.index.UploadRef
+	48, // 55: smalti.index.PutPart.content:type_name -> smalti.index.Content
+	25, // 56: smalti.index.CompleteUpload.upload:type_name -> smalti.index.UploadRef
+	19, // 57: smalti.index.CompleteUpload.condition:type_name -> smalti.index.Condition
+	28, // 58: smalti.index.CompleteUpload.parts:type_name -> smalti.index.ListedPart
+	51, // 59: smalti.index.CompleteUpload.checksum:type_name -> smalti.index.Checksum
+	25, // 60: smalti.index.AbortUpload.upload:type_name -> smalti.index.UploadRef
+	48, // 61: smalti.index.AppendPart.content:type_name -> smalti.index.Content
+	54, // 62: smalti.index.ConfigureBucket.config:type_name -> smalti.index.BucketConfig
+	40, // 63: smalti.index.LoadRows.rows:type_name -> smalti.index.Row
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_commands_proto_init() }

@@ -56,8 +56,9 @@ const (
 	Status_LIMIT_EXCEEDED      Status = 20
 	Status_NODE_COUNT_MISMATCH Status = 21
 	// See WriteGuard.
-	Status_OVERTAKEN  Status = 40
-	Status_SUPERSEDED Status = 41
+	Status_OVERTAKEN      Status = 40
+	Status_SUPERSEDED     Status = 41
+	Status_SIGNED_EARLIER Status = 42
 )
 
 // Enum value maps for Status.
@@ -87,6 +88,7 @@ var (
 		21: "NODE_COUNT_MISMATCH",
 		40: "OVERTAKEN",
 		41: "SUPERSEDED",
+		42: "SIGNED_EARLIER",
 	}
 	Status_value = map[string]int32{
 		"OK":                  0,
@@ -113,6 +115,7 @@ var (
 		"NODE_COUNT_MISMATCH": 21,
 		"OVERTAKEN":           40,
 		"SUPERSEDED":          41,
+		"SIGNED_EARLIER":      42,
 	}
 )
 
@@ -2188,8 +2191,13 @@ type Fence struct {
 	FirstRefusalSequence uint64 `protobuf:"varint,4,opt,name=first_refusal_sequence,json=firstRefusalSequence,proto3" json:"first_refusal_sequence,omitempty"`
 	// The log time at which the reservation ends at the latest.
 	ReservationEndTimeMs int64 `protobuf:"varint,5,opt,name=reservation_end_time_ms,json=reservationEndTimeMs,proto3" json:"reservation_end_time_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For the objects and parts that were written last, oldest first: subject << 32 | the latest signed date of a write.
+	// The subject is the upper half of the hash that selects the Fence.
+	SigningTimes []uint64 `protobuf:"fixed64,6,rep,packed,name=signing_times,json=signingTimes,proto3" json:"signing_times,omitempty"`
+	// Oldest first.
+	LateRefusals  []*LateRefusal `protobuf:"bytes,7,rep,name=late_refusals,json=lateRefusals,proto3" json:"late_refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -2257,6 +2265,154 @@ func (x *Fence) GetReservationEndTimeMs() int64 {
 	return 0
 }
 
+func (x *Fence) GetSigningTimes() []uint64 {
+	if x != nil {
+		return x.SigningTimes
+	}
+	return nil
+}
+
+func (x *Fence) GetLateRefusals() []*LateRefusal {
+	if x != nil {
+		return x.LateRefusals
+	}
+	return nil
+}
+
+// SignedRequest describes a request whose caller dates and signs each attempt.
+type SignedRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SigningTimeUnix uint32                 `protobuf:"fixed32,1,opt,name=signing_time_unix,json=signingTimeUnix,proto3" json:"signing_time_unix,omitempty"`
+	// From that date until the sender's last check of its caller, without the transfer of the body. It includes the skew of their clocks.
+	DelayMs int64 `protobuf:"fixed64,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The same in all attempts of one write.
+	ContentId     uint64 `protobuf:"fixed64,3,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedRequest) Reset() {
+	*x = SignedRequest{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedRequest) ProtoMessage() {}
+
+func (x *SignedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedRequest.ProtoReflect.Descriptor instead.
+func (*SignedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SignedRequest) GetSigningTimeUnix() uint32 {
+	if x != nil {
+		return x.SigningTimeUnix
+	}
+	return 0
+}
+
+func (x *SignedRequest) GetDelayMs() int64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *SignedRequest) GetContentId() uint64 {
+	if x != nil {
+		return x.ContentId
+	}
+	return 0
+}
+
+// LateRefusal is a write that got SIGNED_EARLIER.
+type LateRefusal struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject uint32                 `protobuf:"fixed32,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Request *SignedRequest         `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// 0 unless the caller numbers its attempts.
+	AttemptNumber uint32 `protobuf:"varint,3,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
+	// The log time at which it is forgotten.
+	EndTimeMs     int64 `protobuf:"varint,4,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRefusal) Reset() {
+	*x = LateRefusal{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRefusal) ProtoMessage() {}
+
+func (x *LateRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRefusal.ProtoReflect.Descriptor instead.
+func (*LateRefusal) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LateRefusal) GetSubject() uint32 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *LateRefusal) GetRequest() *SignedRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *LateRefusal) GetAttemptNumber() uint32 {
+	if x != nil {
+		return x.AttemptNumber
+	}
+	return 0
+}
+
+func (x *LateRefusal) GetEndTimeMs() int64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
 // Attempt is one of the requests that a caller sends for one write.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2270,7 +2426,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2438,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2451,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Attempt) GetInvocationId() uint64 {
@@ -2323,7 +2479,7 @@ type RetryList struct {
 
 func (x *RetryList) Reset() {
 	*x = RetryList{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2491,7 @@ func (x *RetryList) String() string {
 func (*RetryList) ProtoMessage() {}
 
 func (x *RetryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2504,7 @@ func (x *RetryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryList.ProtoReflect.Descriptor instead.
 func (*RetryList) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetryList) GetAttempts() []*Attempt {
@@ -2380,7 +2536,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2548,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2561,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetStatus() Status {
@@ -2482,7 +2638,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2650,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2663,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OperationResult) GetStatus() Status {
@@ -2780,14 +2936,26 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0elow_water_mark\x18\x04 \x01(\x04R\flowWaterMark\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1f\n" +
 	"\vclaim_count\x18\x06 \x01(\x04R\n" +
-	"claimCount\"\xde\x01\n" +
+	"claimCount\"\xc3\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11reserved_sequence\x18\x02 \x01(\x04R\x10reservedSequence\x12\x1f\n" +
 	"\vreserved_id\x18\x03 \x01(\x06R\n" +
 	"reservedId\x124\n" +
 	"\x16first_refusal_sequence\x18\x04 \x01(\x04R\x14firstRefusalSequence\x125\n" +
-	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\"F\n" +
+	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\x12#\n" +
+	"\rsigning_times\x18\x06 \x03(\x06R\fsigningTimes\x12>\n" +
+	"\rlate_refusals\x18\a \x03(\v2\x19.smalti.index.LateRefusalR\flateRefusals\"u\n" +
+	"\rSignedRequest\x12*\n" +
+	"\x11signing_time_unix\x18\x01 \x01(\aR\x0fsigningTimeUnix\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x10R\adelayMs\x12\x1d\n" +
+	"\n" +
+	"content_id\x18\x03 \x01(\x06R\tcontentId\"\xa5\x01\n" +
+	"\vLateRefusal\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\aR\asubject\x125\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.smalti.index.SignedRequestR\arequest\x12%\n" +
+	"\x0eattempt_number\x18\x03 \x01(\rR\rattemptNumber\x12\x1e\n" +
+	"\vend_time_ms\x18\x04 \x01(\x03R\tendTimeMs\"F\n" +
 	"\aAttempt\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\x06R\finvocationId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\">\n" +
@@ -2813,7 +2981,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"partNumber\x12\x16\n" +
 	"\x06offset\x18\a \x01(\x04R\x06offset\x12$\n" +
 	"\x0eexpire_time_ms\x18\b \x01(\x03R\fexpireTimeMs\x12(\n" +
-	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xdc\x03\n" +
+	"\x10finished_file_id\x18\t \x01(\fR\x0efinishedFileId*\xf0\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x16\n" +
 	"\x12VERSION_NOT_ACTIVE\x10\x01\x12\r\n" +
@@ -2840,7 +3008,8 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x13NODE_COUNT_MISMATCH\x10\x15\x12\r\n" +
 	"\tOVERTAKEN\x10(\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10)B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
+	"SUPERSEDED\x10)\x12\x12\n" +
+	"\x0eSIGNED_EARLIER\x10*B5Z3github.com/mosaic-lens/smalti/internal/index/schemab\x06proto3"
 
 var (
 	file_internal_index_schema_rows_proto_rawDescOnce sync.Once
@@ -2855,7 +3024,7 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_index_schema_rows_proto_goTypes = []any{
 	(Status)(0),              // 0: smalti.index.Status
 	(Checksum_Algorithm)(0),  // 1: smalti.index.Checksum.Algorithm
@@ -2883,11 +3052,13 @@ var file_internal_index_schema_rows_proto_goTypes = []any{
 	(*Part)(nil),             // 23: smalti.index.Part
 	(*Lease)(nil),            // 24: smalti.index.Lease
 	(*Fence)(nil),            // 25: smalti.index.Fence
-	(*Attempt)(nil),          // 26: smalti.index.Attempt
-	(*RetryList)(nil),        // 27: smalti.index.RetryList
-	(*Result)(nil),           // 28: smalti.index.Result
-	(*OperationResult)(nil),  // 29: smalti.index.OperationResult
-	(*history.Position)(nil), // 30: smalti.history.Position
+	(*SignedRequest)(nil),    // 26: smalti.index.SignedRequest
+	(*LateRefusal)(nil),      // 27: smalti.index.LateRefusal
+	(*Attempt)(nil),          // 28: smalti.index.Attempt
+	(*RetryList)(nil),        // 29: smalti.index.RetryList
+	(*Result)(nil),           // 30: smalti.index.Result
+	(*OperationResult)(nil),  // 31: smalti.index.OperationResult
+	(*history.Position)(nil), // 32: smalti.history.Position
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	5,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
@@ -2914,17 +3085,19 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	17, // 21: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
 	16, // 22: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
 	22, // 23: smalti.index.Part.content:type_name -> smalti.index.Content
-	26, // 24: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
-	0,  // 25: smalti.index.Result.status:type_name -> smalti.index.Status
-	30, // 26: smalti.index.Result.position:type_name -> smalti.history.Position
-	29, // 27: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 28: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	18, // 29: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 24: smalti.index.Fence.late_refusals:type_name -> smalti.index.LateRefusal
+	26, // 25: smalti.index.LateRefusal.request:type_name -> smalti.index.SignedRequest
+	28, // 26: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
+	0,  // 27: smalti.index.Result.status:type_name -> smalti.index.Status
+	32, // 28: smalti.index.Result.position:type_name -> smalti.history.Position
+	31, // 29: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 30: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	18, // 31: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }
@@ -2940,7 +3113,7 @@ func file_internal_index_schema_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_rows_proto_rawDesc), len(file_internal_index_schema_rows_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

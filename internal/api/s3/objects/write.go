@@ -175,7 +175,8 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 	})
 }
 
-// applyDeletions returns those that the index refused for their access key or bucket, and that refusal.
+// applyDeletions returns those that the index refused for their access key, bucket or date, and that refusal.
+// It fails the whole request, since SDKs do not repeat the failed keys of a 200.
 func (s *Session) applyDeletions(ctx context.Context, bucketID uint64, deletions []*Deletion) (refused []*Deletion, refusal error) {
 	operations := make([]*schema.Operation, len(deletions))
 	for index, deletion := range deletions {
@@ -189,7 +190,7 @@ func (s *Session) applyDeletions(ctx context.Context, bucketID uint64, deletions
 	for index, result := range results {
 		switch result.Status {
 		case schema.Status_NO_SUCH_OBJECT:
-		case schema.Status_NO_SUCH_ACCESS_KEY, schema.Status_NO_SUCH_BUCKET:
+		case schema.Status_NO_SUCH_ACCESS_KEY, schema.Status_NO_SUCH_BUCKET, schema.Status_SIGNED_EARLIER:
 			refused, refusal = append(refused, deletions[index]), convertStatus(result.Status, 0)
 		default:
 			deletions[index].Err = convertStatus(result.Status, 0)

@@ -1,0 +1,90 @@
+package names
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+const (
+	// maxPromptDelayMs covers the resolution of a signed date, which is 1 s, and a node's pause.
+	maxPromptDelayMs = 5000
+	// maxDelayJitterMs is how much two delays of one client can differ by that resolution and by its network.
+	maxDelayJitterMs = 2000
+	// With maxSigningTimeCount, the index remembers a write during about a million later ones.
+	maxSigningTimeCount = 16
+	// A refusal must outlast its client's backoff and second upload.
+	maxLateRefusalCount   = 256
+	lateRefusalLifetimeMs = 15 * 60 * 1000
+)
+
+// hashSubject identifies the object or the part of operation within its fence. It returns 0 for other operations.
+func hashSubject(operation *schema.Operation) uint32 {
+	return uint32(hashFencedName(operation) >> 32)
+}
+
+// recordSigningTime adds operation to the latest writes of fence. A write without a signed date has the log time.
+func (t *transaction) recordSigningTime(fence *schema.Fence, operation *schema.Operation) {
+	t.dropExpiredRefusals(fence)
+	subject, signingTime := hashSubject(operation), uint32(t.state.TimeMs/1000)
+	if subject == 0 {
+		return
+	}
+	if request := operation.Guard.GetSignedRequest(); request != nil {
+		signingTime = request.SigningTimeUnix
+	}
+	if index := findSigningTime(fence, subject); index >= 0 {
+		signingTime = max(signingTime, uint32(fence.SigningTimes[index]))
+		fence.SigningTimes = slices.Delete(fence.SigningTimes, index, index+1)
+	}
+	fence.SigningTimes = appendBounded(fence.SigningTimes, uint64(subject)<<32|uint64(signingTime), maxSigningTimeCount)
+}
+
+func findSigningTime(fence *schema.Fence, subject uint32) int {
+	return slices.IndexFunc(fence.SigningTimes, func(packed uint64) bool { return uint32(packed>>32) == subject })
+}
+
+// checkSigningTime returns false if operation is late and was signed before an applied write of its object or part.
+//
+// Either a proxy has kept it after its caller gave up, or that caller's clock is slow. Only in the second case does
+// the refusal cause another attempt, which is as late as the first. So such an attempt passes.
+func (t *transaction) checkSigningTime(operation *schema.Operation) bool {
+	request := operation.Guard.GetSignedRequest()
+	if request.GetDelayMs() <= maxPromptDelayMs || t.getGuardSequence() == 0 || !operation.HasFence() {
+		return true
+	}
+	key, fence, subject := makeFenceKey(operation), new(schema.Fence), hashSubject(operation)
+	t.readRow(key, fence)
+	if index := findSigningTime(fence, subject); index < 0 || request.SigningTimeUnix >= uint32(fence.SigningTimes[index]) {
+		return true
+	}
+	t.dropExpiredRefusals(fence)
+	current := &schema.LateRefusal{
+		Subject: subject, Request: request, AttemptNumber: operation.Guard.Attempt.GetNumber(), EndTimeMs: t.state.TimeMs + lateRefusalLifetimeMs,
+	}
+	if slices.ContainsFunc(fence.LateRefusals, func(earlier *schema.LateRefusal) bool { return isReplyToRefusal(current, earlier) }) {
+		return true
+	}
+	fence.LateRefusals = appendBounded(fence.LateRefusals, current, maxLateRefusalCount)
+	t.writeRow(key, fence)
+	return false
+}
+
+// isReplyToRefusal reports whether current can be what the client of earlier has sent after its refusal. A proxy's
+// repetition of earlier has no later date or number, and an attempt that was kept together with it has a shorter delay.
+func isReplyToRefusal(current, earlier *schema.LateRefusal) bool {
+	request, refused := current.Request, earlier.Request
+	isLaterAttempt := request.SigningTimeUnix > refused.GetSigningTimeUnix() ||
+		request.SigningTimeUnix == refused.GetSigningTimeUnix() && current.AttemptNumber > earlier.AttemptNumber
+	return current.Subject == earlier.Subject && request.ContentId == refused.GetContentId() &&
+		isLaterAttempt && request.DelayMs >= refused.GetDelayMs()-maxDelayJitterMs
+}
+
+func (t *transaction) dropExpiredRefusals(fence *schema.Fence) {
+	fence.LateRefusals = slices.DeleteFunc(fence.LateRefusals, func(refusal *schema.LateRefusal) bool { return t.isDue(refusal.EndTimeMs) })
+}
+
+// appendBounded drops the first elements of list beyond maxLength.
+func appendBounded[T any](list []T, element T, maxLength int) []T {
+	return append(list[max(0, len(list)-maxLength+1):], element)
+}
