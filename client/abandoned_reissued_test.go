@@ -3,9 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"hash/crc32"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,18 +22,51 @@ import (
 )
 
 func TestSavedFileUnderAnAbandonedIDIsNotDeleted(t *testing.T) {
-	const abandonedSize = maxHedgedSize + 1
-	require.False(t, deletesSavedFile(t, make([]byte, abandonedSize), make([]byte, abandonedSize+1)), "a file of another size")
-	isDeleted := deletesSavedFile(t, make([]byte, abandonedSize), bytes.Repeat([]byte{1}, abandonedSize))
+	t.Parallel()
+	for _, size := range []int{100, maxHedgedSize + 1} {
+		content := newContent(size)
+		otherContent := append(bytes.Clone(content[:size-1]), ^content[size-1])
+		for name, newReader := range map[string]func() io.Reader{
+			"file":          func() io.Reader { return bytes.NewReader(content) },
+			"stream":        func() io.Reader { return io.MultiReader(bytes.NewReader(content)) },
+			"long stream":   func() io.Reader { return statedStream{bytes.NewReader(content), -1} },
+			"stated length": func() io.Reader { return statedStream{bytes.NewReader(content), int64(size)} },
+		} {
+			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
+				t.Parallel()
+				require.False(t, deletesSavedFile(t, newReader(), otherContent), "the client has deleted a file with other content")
+				require.True(t, deletesSavedFile(t, newReader(), content), "the client has kept its own content")
+			})
+		}
+	}
+}
+
+// A late commit of the abandoned upload gives the client the same answers.
+func TestEqualFileOfAnotherClientUnderAnAbandonedIDIsNotDeleted(t *testing.T) {
+	isDeleted := deletesSavedFile(t, strings.NewReader("photo"), []byte("photo"))
 	const title = "The Go client can delete a saved file that has an id which it abandoned"
-	knownbug.ExpectFailure(t, title, "deleted a file with other content", func(t require.TestingT) {
-		require.False(t, isDeleted, "the client has deleted a file with other content of the same size")
+	knownbug.ExpectFailure(t, title, "deleted the file of another client", func(t require.TestingT) {
+		require.False(t, isDeleted, "the client has deleted the file of another client")
 	})
+}
+
+func TestClientSkipsAnAbandonedIDThatIsIssuedAgain(t *testing.T) {
+	cluster, store := startMockCluster(t)
+	cluster.refusesDeletes.Store(true)
+	store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", &source{size: maxHedgedSize + 1})
+	saved, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
+	cluster.refusesDeletes.Store(false)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	id, err := fileid.Parse(saved.ID)
+	require.NoError(t, err)
+	_, isDeleted := cluster.deleted.Load(id.Key())
+	require.False(t, isDeleted, "the client has deleted the file that it has saved")
 }
 
 // deletesSavedFile abandons the id of abandonedContent during an outage, after which that id has savedContent.
 // It reports whether the client deletes the id after the outage.
-func deletesSavedFile(t *testing.T, abandonedContent, savedContent []byte) bool {
+func deletesSavedFile(t *testing.T, abandonedContent io.Reader, savedContent []byte) bool {
 	var isOutageOver, isDeleted atomic.Bool
 	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 	listener := httptest.NewServer(server)
@@ -54,9 +90,14 @@ func deletesSavedFile(t *testing.T, abandonedContent, savedContent []byte) bool 
 	})
 	store, err := New(Config{Addresses: []string{address}, RetryTimeout: time.Millisecond})
 	require.NoError(t, err)
-	body, err := store.newSource(t.Context(), bytes.NewReader(abandonedContent))
+	body, err := store.newSource(t.Context(), abandonedContent)
 	require.NoError(t, err)
 	defer body.close()
+	// The first attempt breaks, and the second sends the whole content in reads of another size.
+	_, err = io.CopyN(io.Discard, &sourceReader{source: body}, 3)
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, &sourceReader{source: body})
+	require.NoError(t, err)
 	store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", body, store.pool.Client(address))
 	require.Eventually(t, isOutageOver.Load, 20*time.Second, time.Millisecond)
 	require.NoError(t, store.Close()) // It waits for the round in progress.

@@ -92,6 +92,8 @@ type FileInfo struct {
 	CacheControl string
 }
 
+func formatETag(checksum uint32) string { return fmt.Sprintf("%08x", checksum) }
+
 func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
 	if encoded := info.GetSeparateId(); encoded != nil {
 		separateID, _ := encoded.Decode() // The server has encoded a valid id.
@@ -101,7 +103,7 @@ func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
 		ID:           id,
 		Attributes:   Attributes{Name: info.GetName(), ContentType: info.GetContentType()},
 		Size:         int64(info.GetSize()),
-		ETag:         fmt.Sprintf("%08x", info.GetChecksum()),
+		ETag:         formatETag(info.GetChecksum()),
 		ModifiedAt:   time.Unix(info.GetModifiedAtUnix(), 0),
 		CacheControl: info.GetCacheControl(),
 	}
@@ -186,7 +188,7 @@ func New(config Config) (*Client, error) {
 	c.putWindow.link, c.photoWindow.link = c.pool.GetLink(), c.pool.GetLink()
 	c.failingPutWindow.hasFixedTimeout, c.failingPutWindow.link = hasQueueTimeout, c.pool.GetLink()
 	c.failingGetLimiter.periodStart, c.failingPutLimiter.periodStart = time.Now(), time.Now() // They start at minConcurrency.
-	c.abandoned.closing = make(chan struct{})
+	c.abandoned.closing, c.abandoned.files = make(chan struct{}), map[uint64]struct{}{}
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay
 	for _, hedger := range []*rpc.Hedger{&c.putHedger, &c.getHedger, &c.removeHedger} {

@@ -32,6 +32,8 @@ type mockCluster struct {
 	nextKey   atomic.Uint32
 	files     sync.Map // Key to content.
 	deleted   sync.Map
+	// refusesDeletes makes deletes fail with code Unavailable.
+	refusesDeletes atomic.Bool
 	// Keys below refusedBelow get an error with the code refusal.
 	refusedBelow uint32
 	refusal      rpc.Code
@@ -99,6 +101,9 @@ func (m *mockCluster) register(server *rpc.Server) {
 		return &protocol.GetResponse{Info: &protocol.FileInfo{Size: size}, Content: content}, nil
 	})
 	protocol.Remove.Handle(server, func(_ context.Context, id *protocol.FileID) (*protocol.RemoveResponse, error) {
+		if m.refusesDeletes.Load() {
+			return nil, errNoReplica
+		}
 		m.deleted.Store(id.BaseKey, true)
 		return &protocol.RemoveResponse{}, nil
 	})

@@ -127,6 +127,9 @@ func (c *Client) callAssign(ctx context.Context, request *protocol.AssignRequest
 	}
 	request.HasExactTtl, request.AvoidedVolumes = c.class.isTTLExact, c.failedVolumes.listVolumes()
 	response, err := protocol.Assign.CallAny(ctx, c.metadata, request)
+	if err := c.abandoned.checkAssign(response, request.BatchCount); err != nil {
+		return nil, err
+	}
 	if err == nil && request.HasExactTtl && !response.HasExactTtl {
 		if err := c.checkNoCollectionTTL(ctx, request.Collection); err != nil {
 			return nil, err

@@ -57,8 +57,9 @@ func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err erro
 
 // abandonedSet tracks the background deletes.
 type abandonedSet struct {
-	mutex    sync.Mutex
-	count    int
+	mutex sync.Mutex
+	// files has the protocol.PackFile of each id that is being deleted.
+	files    map[uint64]struct{}
 	isClosed bool
 	closing  chan struct{}
 	running  sync.WaitGroup
@@ -68,18 +69,18 @@ type abandonedSet struct {
 // knows the id, so its file would otherwise occupy space forever. replicas are those of its assign.
 func (c *Client) abandon(id fileid.ID, token string, body *source, replicas ...*rpc.Client) {
 	isContent := body.newMatcher()
-	set := &c.abandoned
+	set, file := &c.abandoned, protocol.PackFile(id.Volume, id.Key())
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if set.isClosed || set.count == maxAbandonedIDs {
+	if _, isAbandoned := set.files[file]; isAbandoned || set.isClosed || len(set.files) == maxAbandonedIDs {
 		return
 	}
-	set.count++
+	set.files[file] = struct{}{}
 	set.running.Go(func() {
 		c.removeAbandoned(id, token, replicas, isContent)
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
-		set.count--
+		delete(set.files, file)
 	})
 }
 
@@ -146,6 +147,21 @@ func (c *Client) removeAssigned(id fileid.ID, abandonToken string) error {
 		_, err := protocol.Abandon.CallHedged(c.ctx, &c.removeHedger, replicas, request)
 		return err
 	})
+}
+
+// checkAssign fails if response has an id that is being deleted, which only restored metadata issues. No check of
+// the content could keep that delete from erasing a repeated upload of the same content.
+func (s *abandonedSet) checkAssign(response *protocol.AssignResponse, batchCount uint32) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, run := range response.GetRuns() {
+		for index := uint32(0); len(s.files) > 0 && index < uint32(len(run.Macs))*batchCount; index++ {
+			if _, isAbandoned := s.files[protocol.PackFile(run.Volume, run.FirstKey+index)]; isAbandoned {
+				return rpc.Errorf(rpc.Unavailable, "the metadata has issued the abandoned key %d of volume %d again", run.FirstKey+index, run.Volume)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *abandonedSet) isClosing() bool {

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -22,6 +21,8 @@ const maxHedgedSize = 8 << 20
 
 // sourceBuffers has no effective limit: the callers bound their uploads in progress.
 var sourceBuffers = bufferpool.NewBudget(bufferpool.Unlimited)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // source is the content of an upload, in a form that can be sent more than once.
 type source struct {
@@ -49,6 +50,9 @@ type source struct {
 	// attemptedID is the id of the last attempt, and firstAttemptTime the start of the first attempt with that id.
 	attemptedID      fileid.ID
 	firstAttemptTime time.Time
+	// sentChecksum is the CRC-32C of the first checksummedBytes. Only content that is not hedgeable, and so has one reader at a time, sets them.
+	sentChecksum     uint32
+	checksummedBytes int64
 	// requestCount counts the requests that may have carried the content to a replica.
 	requestCount atomic.Int32
 	// rejectedCount counts those of them that were refused as too large, or broke before the end of the content.
@@ -188,15 +192,26 @@ func (s *source) describeFailure(err error) error {
 
 // newMatcher returns a function that reports whether a saved file may have this content. It is valid after close.
 func (s *source) newMatcher() func(FileInfo) bool {
-	size, eTag := s.size, ""
+	size, checksum := s.size, s.sentChecksum
 	if s.tail != nil {
 		size = s.head.Size() + s.tail.readBytes
-	} else if checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli)); s.isHedgeable() {
-		if _, err := io.Copy(checksum, io.LimitReader(&sourceReader{source: s}, size)); err == nil {
-			eTag = hex.EncodeToString(checksum.Sum(nil))
+	} else if s.isHedgeable() {
+		hash := crc32.New(castagnoli)
+		if _, err := io.Copy(hash, io.LimitReader(&sourceReader{source: s}, size)); err != nil {
+			return func(FileInfo) bool { return false }
 		}
+		checksum = hash.Sum32()
 	}
-	return func(info FileInfo) bool { return info.Size == size && (eTag == "" || info.ETag == eTag) }
+	eTag := formatETag(checksum)
+	return func(info FileInfo) bool { return info.Size == size && info.ETag == eTag }
+}
+
+// extendChecksum takes the bytes that a reader has read at offset. Each reader starts at offset 0.
+func (s *source) extendChecksum(content []byte, offset int64) {
+	if repeatedBytes := s.checksummedBytes - offset; 0 <= repeatedBytes && repeatedBytes < int64(len(content)) {
+		s.sentChecksum = crc32.Update(s.sentChecksum, castagnoli, content[repeatedBytes:])
+		s.checksummedBytes = offset + int64(len(content))
+	}
 }
 
 func (s *source) close() {
@@ -225,6 +240,9 @@ type sourceReader struct {
 
 func (r *sourceReader) Read(buffer []byte) (int, error) {
 	count, err := r.readNext(buffer)
+	if !r.source.isHedgeable() {
+		r.source.extendChecksum(buffer[:count], r.offset)
+	}
 	r.offset += int64(count)
 	if size := r.source.size; r.source.tail != nil && size >= 0 && r.offset >= size && (err == nil || err == io.EOF) { //nolint:errorlint // See below.
 		err = r.checkEnd()
