@@ -11,6 +11,9 @@ On a full disk only the index keeps a tombstone. The replica had 387 of those, s
 
 **Fix.** The replica counts the refused tombstones until its next compaction, and reserves no length for them.
 
-**Not fixed.** The count is in memory. By reading, a restart before that compaction hides such garbage again while the volume is unsealed.
+That count is in memory, so a restart hid the garbage again. From its opening to its next compaction, a replica now has at least one byte of garbage if its log is longer than its live files.
+Looking for tombstones that still point into the log was rejected: a discarded copy, or a record that a full disk has overwritten with a tombstone, has none.
 
-**Test.** `TestTombstonesThatAFullDiskRefusedDoNotHideGarbage`. **Cost.** One atomic load in the replica's statistics. Not measured.
+**Tests.** `TestTombstonesThatAFullDiskRefusedDoNotHideGarbage`, `TestRefusedTombstonesDoNotHideGarbageAfterARestart`.
+
+**Cost.** After a restart, an unsealed replica with tombstones is compacted once within the reclaim deadline, even if it has had no delete since its last compaction.

@@ -19,14 +19,8 @@ func (r *ReplicaStore) GetSegmentRange() (first, last uint32) {
 	return r.segments[0].number, r.segments[len(r.segments)-1].number
 }
 
-// MayHaveGarbage is true if GetStats has garbage, and also if the space that it reserves for tombstones may hide some:
-// after an opening, it counts those that an earlier compaction has left only in the index.
-func (r *ReplicaStore) MayHaveGarbage() bool {
-	r.mutex.RLock()
-	mayHideGarbage := r.countKeptTombstonesLocked() > 0 && !r.isCompacted.Load()
-	r.mutex.RUnlock()
-	return mayHideGarbage || r.GetStats().GarbageBytes > 0
-}
+// MayHaveGarbage reports whether the log may have content outside its live files.
+func (r *ReplicaStore) MayHaveGarbage() bool { return r.GetStats().GarbageBytes > 0 }
 
 // TrackIncomingKeys adds keys to the result of ListIncomingKeys until end is called.
 func (r *ReplicaStore) TrackIncomingKeys(keys ...uint32) (end func()) {

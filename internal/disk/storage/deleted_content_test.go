@@ -61,7 +61,7 @@ func TestTombstonesOfTheIndexDoNotHideADiscardedFile(t *testing.T) {
 	r = openReplica(t, memory)
 	require.NoError(t, r.DiscardCopies([]uint32{2000}))
 	require.True(t, hasContent(t, memory, testDirectory, discarded))
-	require.Zero(t, r.GetStats().GarbageBytes, "the test needs garbage that the statistics hide")
+	require.EqualValues(t, 1, r.GetStats().GarbageBytes, "the test needs garbage that the space for tombstones exceeds")
 	require.True(t, r.MayHaveGarbage())
 	require.NoError(t, r.Compact(t.Context(), nil))
 	require.False(t, r.MayHaveGarbage())

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // The status reports the deletes of an open replica as erased if its GarbageBytes is 0.
@@ -28,8 +27,9 @@ func TestRefusedTombstonesDoNotHideGarbageAfterARestart(t *testing.T) {
 	r = openReplica(t, memory)
 	require.NoError(t, r.Delete(keys)) // A server applies the volume's deletes before it reads the statistics.
 	require.True(t, hasContent(t, memory, testDirectory, deleted))
-	const title = "A restart after full disks can hide small deleted files from `erased up to`"
-	knownbug.ExpectFailure(t, title, "GarbageBytes omits a deleted file", func(t require.TestingT) {
-		require.Positive(t, r.GetStats().GarbageBytes, "GarbageBytes omits a deleted file that the log has")
-	})
+	require.Positive(t, r.GetStats().GarbageBytes, "GarbageBytes omits a deleted file that the log has")
+
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.False(t, hasContent(t, memory, testDirectory, deleted))
+	require.Zero(t, r.GetStats().GarbageBytes)
 }

@@ -139,8 +139,12 @@ func (r *ReplicaStore) GetStats() Stats {
 		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
 	loggedTombstoneCount := max(r.countKeptTombstonesLocked()-int(r.unloggedTombstoneCount.Load()), 0)
-	neededBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes + computeTombstoneBytes(loggedTombstoneCount)
+	contentBytes := r.totals.liveBytes - r.deferred.files.liveBytes + r.uploadingBytes
+	neededBytes := contentBytes + computeTombstoneBytes(loggedTombstoneCount)
 	garbageBytes := max(logBytes-neededBytes, 0)
+	if !r.isCompacted.Load() {
+		neededBytes = contentBytes // An earlier process may have left any tombstone only in the index: released, or refused by a full disk.
+	}
 	if r.mayHaveUnneededContentLocked(neededBytes) {
 		garbageBytes = max(garbageBytes, 1)
 	}
