@@ -144,6 +144,17 @@ func (c *Cluster) loadManifest() {
 	}
 }
 
+// AddVolumeServer appends a stopped volume server on 127.0.0.1, with the flags of the first, to a cluster from Start.
+func (c *Cluster) AddVolumeServer() *Node {
+	node := &Node{Role: RoleVolume, Index: len(c.VolumeServers), Address: formatLoopbackAddress(ReservePorts(c.t, 1)), cluster: c}
+	node.DataDirectory, node.Command = filepath.Join(c.Directory, node.Name()), slices.Clone(c.VolumeServers[0].Command)
+	node.Command[slices.Index(node.Command, "--address")+1] = node.Address
+	node.Command[slices.Index(node.Command, "--data-dir")+1] = node.DataDirectory
+	c.VolumeServers = append(c.VolumeServers, node)
+	c.t.Cleanup(func() { Kill(node) }) // Before the release of its port.
+	return node
+}
+
 // Nodes returns the metadata nodes, the volume servers, and then the index nodes.
 func (c *Cluster) Nodes() []*Node {
 	return slices.Concat(c.MetadataNodes, c.VolumeServers, c.IndexNodes)

@@ -94,6 +94,7 @@ func TestSecondBootstrapHaltsUntilItIsRecovered(t *testing.T) {
 // before an outage of all nodes is newer than what any volume server has stored, as if they lacked fileNames.
 func (s *site) loseCommandsUnnoticed(sendRequests func(), fileNames ...string) {
 	t := s.t
+	require.Len(t, s.VolumeServers, 3, "with more servers, a silent one causes new volumes, which the copy lacks")
 	backups := t.TempDir()
 	cluster.Pause(s.Nodes()...)
 	for _, node := range s.Nodes() {
@@ -128,7 +129,7 @@ func TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown(t *testing.T) 
 }
 
 func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
-	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
 	earlier := s.saveFiles(5)
 	var lost []string
 	s.loseCommandsUnnoticed(func() { lost = s.saveFiles(20) }, "history", "volumes")
@@ -140,6 +141,7 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "may have uploads to repeat")
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+lost[0], "fewer than 2 replicas have confirmed")
+	s.AddVolumeServer() // The target of the move.
 	cluster.Restart(s.VolumeServers...)
 	s.requireFiles()
 	s.saveFiles(50)
