@@ -189,6 +189,69 @@ func TestDropAcrossADeclarationDeletesOnlyTheFilesOfAnUnwaivedVolume(t *testing.
 	})
 }
 
+func TestDropAfterAnIncompleteBackupIsADeleteIfThatHasReadEveryVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, config := c.saveFiles(1)[0], capture.Config{Target: targettest.NewMemory(nil)}
+		c.requireBackup(config)
+		c.declareLoss()
+		c.requireBackup(config)
+		disks := c.powerOff(servers[2])
+		c.restartMetadata()
+		time.Sleep(10 * time.Second)
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "may lack saved files")
+		require.Contains(c.t, manifest.ErasureRefusal, "a loss was declared")
+		c.startReady(servers[2].address, disks...)
+		c.deleteLastFile(servers[0], id)
+		manifest = c.requireBackup(config)
+		require.Zero(c.t, manifest.FindVolume(c.parseVolume(id)).GetLiveCount())
+		require.False(c.t, manifest.MayLackDeletes())
+	})
+}
+
+func TestDropProvesNoDeleteIfNoBackupHasReadTheVolumeSinceARebuild(t *testing.T) {
+	for name, rebuild := range map[string]func(*cluster, *targettest.Memory){
+		"unavailable": func(c *cluster, objects *targettest.Memory) {
+			c.rebuildFromRunningServers()
+			time.Sleep(5 * time.Second)
+			servers, disks := c.powerOffAll()
+			c.restartMetadata()
+			c.restartAll(servers[:1], disks)
+			for range 2 {
+				manifest, err := c.runBackup(capture.Config{Target: objects})
+				require.NotNil(c.t, manifest, err)
+				require.Contains(c.t, manifest.Omission, "were unavailable")
+			}
+			c.restartAll(servers[1:], disks[1:])
+		},
+		"during the run": func(c *cluster, objects *targettest.Memory) {
+			var hasStarted atomic.Bool
+			objects.CheckOperation = func(operation, name string) error {
+				if operation == "put" && strings.Contains(name, "/run-") && !hasStarted.Swap(true) {
+					c.rebuildFromRunningServers()
+					time.Sleep(5 * time.Second)
+				}
+				return nil
+			}
+			manifest, err := c.runBackup(capture.Config{Target: objects})
+			require.NotNil(c.t, manifest, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+				id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)
+				c.requireBackup(capture.Config{Target: objects})
+				rebuild(c, objects)
+				time.Sleep(10 * time.Second)
+				c.declareLoss()
+				c.setCompactionPaused(false)
+				c.deleteLastFile(c.listServers()[0], id)
+				require.EqualValues(c.t, 1, c.requireBackup(capture.Config{Target: objects}).FindVolume(c.parseVolume(id)).GetMissingCount())
+			})
+		})
+	}
+}
+
 func TestDropProvesNoDeleteIfTheHistoryDivergesDuringTheBackup(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)

@@ -27,17 +27,6 @@ func TestDropAtClusterVersion4IsUnexplainedAfterALoss(t *testing.T) {
 	require.False(t, isUnexplained(5, 1))
 }
 
-func TestDropIsUnexplainedUntilACompleteBackupFollowsTheDivergence(t *testing.T) {
-	b := &backup{previous: &repository.Manifest{Omission: "a volume is unavailable"}, start: new(protocol.ClusterDescription)}
-	require.False(t, b.newRun().HasUnexplainedDrops)
-	var causes refusal
-	causes.addDivergence(b.previous, repository.RefusalCause_DIVERGED_METADATA, "a rebuild")
-	b.previous.RefusalCauses, b.previous.ErasureRefusal = causes, causes.joinTexts()
-	require.True(t, b.newRun().HasUnexplainedDrops)
-	b.previous.Omission = ""
-	require.False(t, b.newRun().HasUnexplainedDrops)
-}
-
 func TestDropDeletesAllButTheMissingFiles(t *testing.T) {
 	opened, err := repository.OpenOrCreate(t.Context(), targettest.NewMemory(nil), [repository.KeySize]byte{}, 1)
 	require.NoError(t, err)

@@ -76,8 +76,8 @@ func (r *refusal) addMissingFiles(manifest *repository.Manifest) (isAdded bool) 
 
 // hasUnexplainedDrops reports whether the cluster may have lost files since a backup last read their volume.
 func (b *backup) hasUnexplainedDrops() bool {
-	// An incomplete backup keeps the records of unavailable volumes, which may precede the divergence that it reports.
-	mayPrecedeDivergence := b.previous.GetOmission() != "" && readRefusal(b.previous).hasCause(repository.RefusalCause_DIVERGED_METADATA, "")
+	// The previous backup may have read its volumes before a divergence during its run, and has not read the unavailable ones.
+	mayPrecedeDivergence := b.previous.GetCluster().GetHasDiverged() || b.previous.GetHasRecordsBeforeDivergence()
 	mayLackWaivers := version.Cluster(b.previous.GetCluster().GetClusterVersion()) < version.Cluster5 && b.start.Position.GetLossEpoch() != 0
 	// A declaration of loss removes no commit from the log, which lists the volumes that a waiver then drops.
 	return b.start.HasDiverged && !b.start.ContinuesLog || mayPrecedeDivergence || mayLackWaivers

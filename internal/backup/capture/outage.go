@@ -151,6 +151,7 @@ func (b *backup) addOutages(manifest *repository.Manifest, results []*repository
 		if result.HasOutdatedVolumes {
 			// Without a previous backup, the record is that of an interrupted run at an unknown time.
 			manifest.OutdatedSinceMs = max(1, b.previous.GetDeletesTime().UnixMilli())
+			manifest.HasRecordsBeforeDivergence = b.hasUnexplainedDrops()
 		}
 	}
 	if slices.Sort(ids); len(ids) > 0 {

@@ -161,8 +161,10 @@ type Manifest struct {
 	FullCleanupTimeMs int64 `protobuf:"varint,12,opt,name=full_cleanup_time_ms,json=fullCleanupTimeMs,proto3" json:"full_cleanup_time_ms,omitempty"`
 	// Unless 0, some volumes keep an earlier record or have missing files, or a point is replaced. They lack the deletes after this time, which precedes start_time_ms.
 	OutdatedSinceMs int64 `protobuf:"varint,13,opt,name=outdated_since_ms,json=outdatedSinceMs,proto3" json:"outdated_since_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An unavailable volume keeps a record that may precede a divergence, so the next backup counts no drop as a delete.
+	HasRecordsBeforeDivergence bool `protobuf:"varint,20,opt,name=has_records_before_divergence,json=hasRecordsBeforeDivergence,proto3" json:"has_records_before_divergence,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -284,6 +286,13 @@ func (x *Manifest) GetOutdatedSinceMs() int64 {
 		return x.OutdatedSinceMs
 	}
 	return 0
+}
+
+func (x *Manifest) GetHasRecordsBeforeDivergence() bool {
+	if x != nil {
+		return x.HasRecordsBeforeDivergence
+	}
+	return false
 }
 
 // RefusalCause is one thing that an operator has to confirm. A manifest has at most one for each kind and collection.
@@ -1313,7 +1322,7 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"'internal/backup/repository/format.proto\x12\rsmalti.backup\x1a&internal/cluster/protocol/backup.proto\"7\n" +
 	"\tObjectRef\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\xde\x04\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\xa1\x05\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1330,7 +1339,8 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	" \x03(\v2\x1b.smalti.backup.RefusalCauseR\rrefusalCauses\x12\x1a\n" +
 	"\bomission\x18\v \x01(\tR\bomission\x12/\n" +
 	"\x14full_cleanup_time_ms\x18\f \x01(\x03R\x11fullCleanupTimeMs\x12*\n" +
-	"\x11outdated_since_ms\x18\r \x01(\x03R\x0foutdatedSinceMs\"\xf1\x01\n" +
+	"\x11outdated_since_ms\x18\r \x01(\x03R\x0foutdatedSinceMs\x12A\n" +
+	"\x1dhas_records_before_divergence\x18\x14 \x01(\bR\x1ahasRecordsBeforeDivergence\"\xf1\x01\n" +
 	"\fRefusalCause\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.backup.RefusalCause.KindR\x04kind\x12\x1e\n" +
 	"\n" +
