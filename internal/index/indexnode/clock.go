@@ -2,6 +2,7 @@ package indexnode
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 // Each report costs an fsync at every node, so the log time follows the clocks closely only while writes arrive.
 const (
 	idleReportInterval = 5 * time.Second
+	// reportReuseTime is the age below which a node answers a request for a report with its last one.
+	reportReuseTime = names.ReportInterval / 2
 	// maxWriteTimeLag is the age of the log time at which a write waits for new reports.
-	maxWriteTimeLag = 2 * names.ReportInterval
-	// refreshTimeout is the wait for the reports of a majority, after which they are requested again.
+	maxWriteTimeLag = 2*names.ReportInterval + reportReuseTime
+	// refreshTimeout is the wait for the reports of a majority, after which they are requested again. Later answers still count.
 	refreshTimeout = 2 * timeouts.Ping
 )
 
@@ -34,13 +37,13 @@ type repeatedTask struct {
 }
 
 func (t *repeatedTask) isOlderThan(age time.Duration) bool {
-	return !t.hasSucceededSince(time.Now().Add(-age))
+	return t.getSuccessTime().Before(time.Now().Add(-age))
 }
 
-func (t *repeatedTask) hasSucceededSince(minStartTime time.Time) bool {
+func (t *repeatedTask) getSuccessTime() time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !t.successTime.Before(minStartTime)
+	return t.successTime
 }
 
 func (t *repeatedTask) startRun(run func() error) <-chan singleflight.Result {
@@ -49,11 +52,16 @@ func (t *repeatedTask) startRun(run func() error) <-chan singleflight.Result {
 		if err == nil {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			t.successTime = startTime
+			if startTime.After(t.successTime) {
+				t.successTime = startTime
+			}
 		}
 		return nil, err
 	})
 }
+
+// permitNextRun lets the next startRun begin a run, although the current one has not ended.
+func (t *repeatedTask) permitNextRun() { t.runs.Forget("") }
 
 // reportPeriodically advances the log time of an idle index.
 func (r *replica) reportPeriodically(ctx context.Context) error {
@@ -71,10 +79,11 @@ func (r *replica) reportPeriodically(ctx context.Context) error {
 	return nil
 }
 
-// reportClock returns once the log has a recent report of this node.
+// reportClock returns once the log has a recent report of this node, or the one in progress. The reply is a uvarint
+// with the nanoseconds by which the report's clock reading may precede this call.
 func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, error) {
-	// A run in progress may have read the clock long before this call.
-	for minStartTime := time.Now().Add(-names.ReportInterval / 2); !r.ownReport.hasSucceededSince(minStartTime); {
+	callTime := time.Now()
+	if r.ownReport.isOlderThan(reportReuseTime) {
 		if err := r.waitUntilConfirmed(ctx); err != nil {
 			return nil, err
 		}
@@ -82,14 +91,26 @@ func (r *replica) reportClock(ctx context.Context, _ *rpc.Bytes) (*rpc.Bytes, er
 			return nil, outcome.Err
 		}
 	}
-	return new(rpc.Bytes), nil
+	return new(rpc.Bytes(binary.AppendUvarint(nil, uint64(max(0, callTime.Sub(r.ownReport.getSuccessTime())))))), nil
+}
+
+// decodeReportAge decodes a reply of reportClock. That of release 0.4.0 is empty.
+func decodeReportAge(reply *rpc.Bytes) time.Duration {
+	if nanoseconds, size := binary.Uvarint(*reply); size > 0 {
+		return time.Duration(nanoseconds)
+	}
+	return reportReuseTime
 }
 
 func (r *replica) commitReport(ctx context.Context) error {
+	r.node.reportMutex.Lock()
 	command, err := r.createReport(ctx)
+	r.node.reportMutex.Unlock()
 	if err != nil {
 		return err
 	}
+	// Behind a slow commit, the next report would be outdated before it is applied.
+	defer time.AfterFunc(reportReuseTime, r.ownReport.permitNextRun).Stop()
 	command.GetReportNode().Report.Settings = r.node.config.Settings
 	if !r.hasMajority() {
 		r.outageEndTime.Store(new(time.Now()))
@@ -103,27 +124,52 @@ func (r *replica) hasMajority() bool { return !r.ownReport.isOlderThan(2 * idleR
 // refreshLogTime returns nil once a majority has reported its clocks at most maxWriteTimeLag before the call. With an
 // older log time, a write would be backdated and expire early.
 func (r *replica) refreshLogTime(ctx context.Context) error {
-	minStartTime := time.Now().Add(-maxWriteTimeLag)
-	if r.majorityReport.isOlderThan(names.ReportInterval) {
-		r.majorityReport.startRun(r.requestReports)
-	}
-	for !r.majorityReport.hasSucceededSince(minStartTime) {
+	minReadTime := time.Now().Add(-maxWriteTimeLag)
+	r.startReportsIfDue()
+	defer time.AfterFunc(refreshTimeout, r.slowReports.Notify).Stop()
+	for {
+		nodeCount, changed := r.reportTimes.countReportsSince(minReadTime)
+		if nodeCount > len(r.node.config.Addresses)/2 {
+			return nil
+		}
 		select {
+		case <-changed:
 		case <-r.majorityReport.startRun(r.requestReports):
 		case <-ctx.Done():
 			return errStaleLogTime
 		}
 	}
-	return nil
+}
+
+func (r *replica) startReportsIfDue() {
+	if r.majorityReport.isOlderThan(names.ReportInterval) {
+		r.majorityReport.startRun(r.requestReports)
+	}
+}
+
+// requestReportsAhead keeps requesting reports after a write has waited long for them. Its
+// next attempt then has most of timeouts.Promised for its own commit.
+func (r *replica) requestReportsAhead(ctx context.Context) error {
+	for {
+		select {
+		case <-r.slowReports:
+		case <-ctx.Done():
+			return nil
+		}
+		for endTime := time.Now().Add(2 * timeouts.Promised); time.Now().Before(endTime) && async.Sleep(ctx, reportReuseTime); {
+			r.startReportsIfDue()
+		}
+	}
 }
 
 // requestReports asks every node for a report, and waits for a majority.
 func (r *replica) requestReports() error {
-	addresses := r.node.listAddresses()
+	addresses, startTime := r.node.listAddresses(), time.Now()
 	successes := make(chan struct{}, len(addresses))
-	for _, address := range addresses {
-		indexrpc.ReportClock.Start(r.node.config.Peers.Client(address), new(rpc.Bytes), func(_ *rpc.Bytes, err error) {
+	for index, address := range addresses {
+		indexrpc.ReportClock.Start(r.node.config.Peers.Client(address), new(rpc.Bytes), func(reply *rpc.Bytes, err error) {
 			if err == nil {
+				r.reportTimes.recordReport(index, startTime.Add(-decodeReportAge(reply)))
 				successes <- struct{}{}
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type Node struct {
 	// diskProblem is why the node waits to open its state again, or nil.
 	diskProblem atomic.Pointer[error]
 
+	// reportMutex is held during createReport.
+	reportMutex sync.Mutex
 	// startTime is the origin of the monotonic clock.
 	startTime       time.Time
 	clock           clockGuard

@@ -31,6 +31,9 @@ type replica struct {
 	transfers             []transfer // by requester, and then those of exports
 
 	ownReport, majorityReport repeatedTask
+	reportTimes               reportTimes
+	// slowReports wakes requestReportsAhead.
+	slowReports async.Signal
 	// outageEndTime is when this node last tried to report after a gap. It is set before the first report.
 	outageEndTime atomic.Pointer[time.Time]
 	// garbageLagMs is how long the first file of the garbage queue has been due.
@@ -62,13 +65,14 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		return err
 	}
 	r := &replica{
-		state:      opened,
-		node:       n,
-		progress:   newProgress(flushed.Sequence),
-		appended:   async.NewSignal(),
-		writeBytes: semaphore.NewWeighted(n.config.Limits.RequestBytes),
-		readBytes:  semaphore.NewWeighted(n.config.Limits.RequestBytes),
-		transfers:  make([]transfer, len(n.config.Addresses)+maxExportCount),
+		state:       opened,
+		node:        n,
+		progress:    newProgress(flushed.Sequence),
+		slowReports: async.NewSignal(),
+		appended:    async.NewSignal(),
+		writeBytes:  semaphore.NewWeighted(n.config.Limits.RequestBytes),
+		readBytes:   semaphore.NewWeighted(n.config.Limits.RequestBytes),
+		transfers:   make([]transfer, len(n.config.Addresses)+maxExportCount),
 	}
 	for index := range r.pendingPositions {
 		r.pendingPositions[index] = async.NewSignal()
@@ -95,6 +99,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		})
 		group.Go(func() error { return r.confirmHistory(ctx) })
 		group.Go(func() error { return r.reportPeriodically(ctx) })
+		group.Go(func() error { return r.requestReportsAhead(ctx) })
 		group.Go(func() error { return r.raiseVersion(ctx) })
 		group.Go(func() error { return r.markEarlierFiles(ctx) })
 		group.Go(func() error { return r.repeatMaintenance(ctx, r.collectExpired) })

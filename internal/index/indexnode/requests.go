@@ -90,6 +90,8 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 			}
 		}
 	}
+	// The commit has its own timeout. Otherwise no attempt would succeed while it and a report each take over half of one.
+	commitCtx := ctx
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
 	if err := r.checkWitnessedPosition(ctx, "a gateway", command.WitnessedPosition); err != nil {
@@ -107,7 +109,7 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 			return nil, err
 		}
 	}
-	result, err := r.commitCommand(ctx, command)
+	result, err := r.commitCommand(commitCtx, command)
 	if err == nil {
 		result.Position = r.log.History().GetPosition()
 	}
