@@ -31,8 +31,22 @@ func (s *Service) predictState(volume *metadata.Volume, shardCount int) readstat
 		LacksAllDisks:    !slices.ContainsFunc(volume.Replicas, hasDisk) && shardCount == 0,
 		LacksShards:      s.lacksShards(volume, shardCount),
 		HasQuorum:        volume.ID >= s.config.State.GetLastRestart().GetNextVolume() || volume.HasConfirmationQuorum(s.canConfirm(volume)),
-		HasDisputedFiles: s.countDisputedFiles(volume) > 0, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived,
+		HasDisputedFiles: s.countDisputedFiles(volume) > 0, MayLackFiles: volume.MayLackFiles && !s.canRestoreComplete(volume), IsWaived: volume.IsWaived,
 	}.State()
+}
+
+// canRestoreComplete reports whether a restore is filling volume, and the replicas that are not declared lost suffice for its uploads.
+func (s *Service) canRestoreComplete(volume *metadata.Volume) bool {
+	if !volume.IsBeingRestored() {
+		return false
+	}
+	survivorCount := 0
+	for _, replica := range volume.Replicas {
+		if replicaset.IsInitial(replica.ID) && !s.config.State.IsDiskLost(replica.Server, replica.Disk) {
+			survivorCount++
+		}
+	}
+	return replicaset.HasUploadQuorum(survivorCount)
 }
 
 // canConfirm holds for a replica of volume that is available, or that confirmed it while it was.

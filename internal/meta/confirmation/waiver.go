@@ -91,6 +91,13 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		Volume: id, State: readState.String(), LiveFileCount: status.LiveCount, LostReplicas: s.listAddresses(status.Volume, isLost),
 		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil, IsUnconfirmed: !s.IsVolumeConfirmed(id),
 	}
+	if s.canRestoreComplete(status.Volume) { // Any waiver would end its restore.
+		if readState.IsWaiting() {
+			waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE,
+				"smalti restore can still complete it; start its servers, or run smalti admin recover --declare-loss for the lost ones"
+		}
+		return waiver, nil
+	}
 	waiver.RetiresStripe = s.lacksShards(status.Volume, survivingShardCount)
 	change := &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, Volume: id, Epoch: status.Epoch}
 	for index, replica := range status.Replicas {
