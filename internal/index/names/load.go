@@ -3,6 +3,8 @@ package names
 import (
 	"bytes"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
@@ -70,8 +72,15 @@ func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*
 			}
 		}
 	}
+	reducedBuckets := map[string]*schema.Bucket{} // By key, without the counts of the omitted objects.
 	if err := VisitObjects(reader, func(string) bool { return true }, "", func(object *StoredObject) error {
 		if !isSelected(object) {
+			key := string(makeBucketKey(object.Bucket.Id))
+			if reducedBuckets[key] == nil {
+				reducedBuckets[key] = proto.CloneOf(object.Bucket)
+			}
+			reducedBuckets[key].ObjectCount--
+			reducedBuckets[key].ByteCount -= object.Size
 			return nil
 		}
 		for _, part := range object.Parts {
@@ -100,7 +109,12 @@ func ExportRows(reader Reader, isSelected func(*StoredObject) bool, visit func(*
 	}
 	for _, table := range []byte{bucketTable, bucketNameTable} {
 		for row := range s.scanPrefix([]byte{table}, nil) {
-			if err := visit(&schema.Row{Key: bytes.Clone(row.key), Value: bytes.Clone(row.value)}); err != nil {
+			if bucket := reducedBuckets[string(row.key)]; bucket != nil {
+				export(bytes.Clone(row.key), bucket)
+			} else {
+				err = visit(&schema.Row{Key: bytes.Clone(row.key), Value: bytes.Clone(row.value)})
+			}
+			if err != nil {
 				return err
 			}
 		}

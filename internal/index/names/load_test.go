@@ -49,3 +49,22 @@ func TestLoadedRowsAreHiddenUntilTheLastAndPassTheAudit(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, report.OwnedFiles.CountFiles(), "the files of the two objects")
 }
+
+func TestExportedBucketsCountOnlyTheSelectedObjects(t *testing.T) {
+	source, load := newFixture(t), &schema.LoadRows{LoadId: 1, IsLast: true}
+	state, err := names.ReadState(source.store)
+	require.NoError(t, err)
+	load.LastId = state.LastId
+	isSelected := func(object *names.StoredObject) bool { return object.Upload != nil }
+	require.NoError(t, names.ExportRows(source.store, isSelected, func(row *schema.Row) error {
+		load.Rows = append(load.Rows, row)
+		return nil
+	}))
+	x := newEmptyIndex(t)
+	x.advanceTime(time.Second)
+	leaseID := x.applyKind(&schema.OpenLease{}).LeaseId
+	require.Equal(t, schema.Status_OK, x.applyKind(&schema.Batch{LeaseId: leaseID, Operations: []*schema.Operation{newOperation(load)}}).Operations[0].Status)
+	report, err := names.Audit(x.store)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.OwnedFiles.CountFiles())
+}
