@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,20 @@ import (
 
 const maxConcurrentCleanups = 32
 
+// objectNamePattern matches the names that a backup writes below its directories, and their temporary files.
+var objectNamePattern = regexp.MustCompile(`^(manifests/\d{10}|data/\d{10}/\d{10}/[A-Z2-7]{26,}(\.\d+)?|` +
+	`runs/\d{10}/(run-\d+-[0-9a-f]{16}|progress-\d{20}-[A-Z2-7]{26,}|range-[0-9a-f]{16}-\d{10}-\d{10}|commit-[0-9a-f]{16}))(\.[A-Z2-7]{26,}\.tmp)?$`)
+
+// visitObjects is target.Target.List without the files of other programs.
+func (r *Repository) visitObjects(ctx context.Context, directory string, visit func(name string) error) error {
+	return r.target.List(ctx, directory, func(name string) error {
+		if !objectNamePattern.MatchString(name) {
+			return nil
+		}
+		return visit(name)
+	})
+}
+
 // CleanUp deletes the objects that the committed manifest no longer needs. It does nothing if it has finished before.
 // Until it has, the previous manifest and the objects of the runs remain, so it may be interrupted.
 // After ErrContested, the cleanup of the next generation does its work.
@@ -22,7 +37,7 @@ func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 	manifestNames, err := r.listNames(ctx, manifestDirectory)
 	manifestNames = slices.DeleteFunc(manifestNames, func(name string) bool {
 		currentName := formatManifestName(manifest.Generation)
-		return name == currentName || name > currentName && !strings.HasPrefix(name, currentName)
+		return !objectNamePattern.MatchString(name) || name == currentName || name > currentName && !strings.HasPrefix(name, currentName)
 	})
 	if err := cmp.Or(runErr, err); err != nil || len(runNames)+len(manifestNames) == 0 {
 		return err
@@ -58,7 +73,7 @@ func (r *Repository) CleanUp(ctx context.Context, manifest *Manifest) error {
 // listFinishedRuns returns the objects of the runs up to lastGeneration, and their generations in ascending order.
 // A run that others have overtaken writes progress to its generation until it ends, which shows where its data is.
 func (r *Repository) listFinishedRuns(ctx context.Context, lastGeneration uint64) (names []string, generations []uint64, err error) {
-	err = r.target.List(ctx, runDirectory, func(name string) error {
+	err = r.visitObjects(ctx, runDirectory, func(name string) error {
 		if generation, isValid := parseNameElement(name, 1); isValid && generation <= lastGeneration {
 			names, generations = append(names, name), append(generations, generation)
 		}
@@ -155,7 +170,7 @@ func (r *Repository) deleteUnusedObjects(ctx context.Context, manifest *Manifest
 			})
 		}
 	}
-	err := r.target.List(ctx, directory, func(name string) error {
+	err := r.visitObjects(ctx, directory, func(name string) error {
 		generation, hasGeneration := parseNameElement(name, 1)
 		if nextVolume, hasVolume := parseNameElement(name, 2); hasGeneration && hasVolume && generation <= manifest.Generation {
 			if nextVolume != volume {

@@ -1,0 +1,13 @@
+# A backup deleted files of other programs
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** The first backup to a directory deleted `data/0/1`, `data/00/17/photo.jpg` and `runs/1/result.csv`, and exited with 0.
+
+**Cause.** The cleanup took every path with numeric directories for an unused object.
+
+**Fix.** It deletes only names that match those of the format in full, also below `manifests/`.
+
+**Test.** `TestBackupDeletesNoFileOfAnotherProgram`.
+
+**Cost.** None.
