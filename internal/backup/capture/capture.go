@@ -87,6 +87,9 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	if b.previous, err = b.repository.ReadLastManifest(ctx); err != nil && !errors.Is(err, repository.ErrNoBackup) {
 		return nil, err
 	}
+	if err := b.repository.CheckDataDirectory(ctx, b.previous); err != nil {
+		return nil, err
+	}
 	if b.generation = b.previous.GetGeneration() + 1; b.Volumes.First > 1 {
 		manifest, err := b.follow(ctx)
 		if err != nil {
@@ -165,6 +168,9 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 		manifest, err = b.buildManifest(ctx, run, index)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := b.repository.CheckNewObjects(ctx, manifest, b.previous); err != nil {
 		return nil, err
 	}
 	return manifest, b.repository.Commit(ctx, manifest)

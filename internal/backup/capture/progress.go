@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -59,10 +60,39 @@ func (b *backup) loadProgress(ctx context.Context, runs *repository.RunListing) 
 	}
 	add(&repository.Progress{Volumes: b.previous.GetVolumes(), IndexFiles: b.previous.GetIndex().GetFiles()})
 	err := runs.VisitProgress(ctx, add)
+	if err != nil {
+		return nil, err
+	}
 	if slices.Contains(b.RepairedVolumes, 0) {
 		clear(l.indexFiles)
 	}
-	return l, err
+	return l, l.discardMissingWork(ctx)
+}
+
+// discardMissingWork removes the work of earlier runs whose objects the target lacks, such as those that a mount now hides.
+func (l *progressLog) discardMissingWork(ctx context.Context) error {
+	b := l.backup
+	work := &repository.Progress{Volumes: slices.Collect(maps.Values(l.volumes)), IndexFiles: slices.Collect(maps.Values(l.indexFiles))}
+	for _, segments := range l.segments {
+		work.Segments = append(work.Segments, segments...)
+	}
+	missing, err := b.repository.FindMissingWork(ctx, b.generation, work)
+	if err != nil {
+		return err
+	}
+	for _, summary := range missing.Volumes {
+		delete(l.volumes, summary.Volume)
+		if previous := b.previous.FindVolume(summary.Volume); previous != nil {
+			l.volumes[summary.Volume] = previous
+		}
+	}
+	for _, segment := range missing.Segments {
+		l.segments[segment.Volume] = slices.DeleteFunc(l.segments[segment.Volume], func(other *repository.PendingSegment) bool { return other == segment })
+	}
+	for _, file := range missing.IndexFiles {
+		delete(l.indexFiles, file.SourceId)
+	}
+	return nil
 }
 
 func (l *progressLog) getVolume(id uint32) *repository.VolumeSummary {

@@ -79,6 +79,9 @@ func (f *backupFlags) openSource(ctx context.Context, location string) (source r
 	if source.Repository, err = repository.Open(ctx, objects, key); err == nil {
 		source.Manifest, err = source.Repository.ReadLastManifest(ctx)
 	}
+	if err == nil {
+		err = source.Repository.CheckDataDirectory(ctx, source.Manifest)
+	}
 	if err != nil {
 		return source, fmt.Errorf("%s: %w", location, err)
 	}

@@ -1,0 +1,138 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/backup/target"
+)
+
+// The data directory may be on a disk of its own. While that is unmounted, writes succeed, and the next mount hides their objects.
+
+const maxConcurrentChecks = 32
+
+var errObjectFound = errors.New("the listing has an object")
+
+// CheckDataDirectory fails if manifest, which may be nil, names objects, and the target has none of its generation or an earlier one.
+func (r *Repository) CheckDataDirectory(ctx context.Context, manifest *Manifest) error {
+	if len(manifest.GetVolumes())+len(manifest.GetIndex().GetFiles()) == 0 {
+		return nil
+	}
+	err := r.visitObjects(ctx, dataDirectory, func(name string) error {
+		if generation, _ := parseNameElement(name, 1); generation <= manifest.Generation {
+			return errObjectFound
+		}
+		return nil
+	})
+	if errors.Is(err, errObjectFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.explainAbsence(ctx, manifest.Generation, fmt.Errorf("%w: %s has no object of backup %d; mount its file system, or back up to a new target if that is lost",
+		target.ErrUnavailable, dataDirectory, manifest.Generation))
+}
+
+// explainAbsence returns cause, unless the cleanup of a generation after lastGeneration may have deleted objects.
+func (r *Repository) explainAbsence(ctx context.Context, lastGeneration uint64, cause error) error {
+	if last, err := r.FindLastGeneration(ctx); err != nil || last > lastGeneration {
+		return cmp.Or(err, ErrSuperseded)
+	}
+	return cause
+}
+
+// CheckNewObjects precedes the commit of manifest. It fails if the target lacks an object of its generation, or all of previous, which may be nil.
+func (r *Repository) CheckNewObjects(ctx context.Context, manifest, previous *Manifest) error {
+	missing, err := r.FindMissingWork(ctx, manifest.Generation, &Progress{Volumes: manifest.Volumes, IndexFiles: manifest.Index.GetFiles()})
+	if err != nil {
+		return err
+	}
+	if len(missing.Volumes)+len(missing.IndexFiles) > 0 {
+		return r.explainAbsence(ctx, previous.GetGeneration(), fmt.Errorf("%w: %s lacks new objects of %d volumes and %d index files; mount its file system, and run the backup again",
+			target.ErrUnavailable, formatDataDirectory(manifest.Generation), len(missing.Volumes), len(missing.IndexFiles)))
+	}
+	return r.CheckDataDirectory(ctx, previous)
+}
+
+// FindMissingWork returns the elements of work that need an object of generation which the target lacks.
+func (r *Repository) FindMissingWork(ctx context.Context, generation uint64, work *Progress) (*Progress, error) {
+	directory, byVolume := formatDataDirectory(generation), map[uint32]*Progress{}
+	getVolumeWork := func(volume uint32) *Progress {
+		if byVolume[volume] == nil {
+			byVolume[volume] = new(Progress)
+		}
+		return byVolume[volume]
+	}
+	for _, summary := range work.Volumes {
+		if strings.HasPrefix(summary.Record.GetName(), directory) {
+			getVolumeWork(summary.Volume).Volumes = []*VolumeSummary{summary}
+		}
+	}
+	for _, segment := range work.Segments {
+		volumeWork := getVolumeWork(segment.Volume)
+		volumeWork.Segments = append(volumeWork.Segments, segment)
+	}
+	for _, file := range work.IndexFiles {
+		if strings.HasPrefix(file.Object.GetName(), directory) {
+			indexWork := getVolumeWork(0)
+			indexWork.IndexFiles = append(indexWork.IndexFiles, file)
+		}
+	}
+	var mutex sync.Mutex
+	missing := new(Progress)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChecks)
+	for volume, volumeWork := range byVolume {
+		group.Go(func() error {
+			err := r.removePresentWork(ctx, fmt.Sprintf("%s%010d/", directory, volume), volumeWork)
+			mutex.Lock()
+			defer mutex.Unlock()
+			missing.Volumes = append(missing.Volumes, volumeWork.Volumes...)
+			missing.Segments = append(missing.Segments, volumeWork.Segments...)
+			missing.IndexFiles = append(missing.IndexFiles, volumeWork.IndexFiles...)
+			return err
+		})
+	}
+	return missing, group.Wait()
+}
+
+// removePresentWork removes the elements of work whose objects below directory all exist. work has at most one summary.
+func (r *Repository) removePresentWork(ctx context.Context, directory string, work *Progress) error {
+	names, err := r.listNames(ctx, directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	isPresent := func(name string) bool {
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed || !strings.HasPrefix(name, directory)
+	}
+	lacksChunk := func(segment *StoredSegment) bool {
+		for index := range segment.countChunks() {
+			if !isPresent(formatChunkName(segment.Name, index)) {
+				return true
+			}
+		}
+		return false
+	}
+	work.IndexFiles = slices.DeleteFunc(work.IndexFiles, func(file *IndexFile) bool { return isPresent(file.Object.Name) })
+	work.Segments = slices.DeleteFunc(work.Segments, func(pending *PendingSegment) bool {
+		segment, err := DecodeSegment(pending.Segment)
+		return err == nil && !lacksChunk(segment)
+	})
+	if len(work.Volumes) == 0 {
+		return nil
+	}
+	record, err := r.ReadVolume(ctx, work.Volumes[0])
+	if err == nil && !slices.ContainsFunc(record.Segments, lacksChunk) {
+		work.Volumes = nil
+	}
+	return ignoreDamage(err)
+}

@@ -1,0 +1,111 @@
+package fencing
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/backup/capture"
+	"github.com/mosaic-lens/smalti/internal/backup/repository"
+	"github.com/mosaic-lens/smalti/internal/backup/target"
+	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+)
+
+// hideData removes the objects below "data/" whose names have suffix, as a mount or an unmount does, and returns them.
+func (c *cluster) hideData(objects *targettest.Memory, suffix string) map[string][]byte {
+	hidden := map[string][]byte{}
+	for name, content := range objects.CopyObjects() {
+		if strings.HasPrefix(name, "data/") && strings.HasSuffix(name, suffix) {
+			hidden[name] = content
+			require.NoError(c.t, objects.Delete(c.t.Context(), name))
+		}
+	}
+	return hidden
+}
+
+func (c *cluster) requireIntactBackup(objects target.Target, id string) {
+	c.t.Helper()
+	summary := c.requireBackup(capture.Config{Target: objects}).FindVolume(c.parseVolume(id))
+	opened, err := repository.Open(c.t.Context(), objects, [repository.KeySize]byte{})
+	require.NoError(c.t, err)
+	_, err = opened.ReadLastManifest(c.t.Context())
+	require.NoError(c.t, err)
+	volume, err := opened.ReadVolume(c.t.Context(), summary)
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, volume.Segments)
+	for _, segment := range volume.Segments {
+		require.NoError(c.t, opened.VerifySegment(c.t.Context(), segment))
+	}
+}
+
+func TestBackupWritesNothingWithoutItsDataDirectory(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		c.sealImmediately(c.saveFiles(1)[0])
+		c.requireBackup(capture.Config{Target: objects})
+		id := c.saveFiles(1)[0]
+		hidden := c.hideData(objects, "")
+		_, err := c.runBackup(capture.Config{Target: objects})
+		require.ErrorIs(c.t, err, target.ErrUnavailable)
+		require.Empty(c.t, c.hideData(objects, ""))
+		for name, content := range hidden {
+			require.NoError(c.t, objects.Put(c.t.Context(), name, content))
+		}
+		c.requireIntactBackup(objects, id)
+	})
+}
+
+func TestBackupAdoptsNoMissingObjectOfAFailedRun(t *testing.T) {
+	for name, suffix := range map[string]string{"all objects": "", "chunks": ".0"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+				id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)
+				objects.CheckOperation = func(_, name string) error {
+					if strings.Contains(name, "/commit-") {
+						return target.ErrFull
+					}
+					return nil
+				}
+				_, err := c.runBackup(capture.Config{Target: objects})
+				require.ErrorIs(c.t, err, target.ErrFull)
+				objects.CheckOperation = nil
+				require.NotEmpty(c.t, c.hideData(objects, suffix))
+				c.requireIntactBackup(objects, id)
+			})
+		})
+	}
+}
+
+func TestBackupCommitsNoObjectThatHasVanishedDuringTheRun(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)
+		objects.CheckOperation = func(operation, name string) error {
+			if operation == "put" && strings.Contains(name, "/progress-") {
+				c.hideData(objects, ".0")
+			}
+			return nil
+		}
+		_, err := c.runBackup(capture.Config{Target: objects})
+		require.ErrorIs(c.t, err, target.ErrUnavailable)
+		objects.CheckOperation = nil
+		c.requireIntactBackup(objects, id)
+	})
+}
+
+func TestBackupDeletesNoFileOfAnotherProgram(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)
+		names := []string{"data/0/1", "data/00/17/photo.jpg", "data/0000000001/0000000001/notes.txt", "runs/1/result.csv", "runs/0000000001/result.csv"}
+		for _, name := range names {
+			require.NoError(c.t, objects.Put(c.t.Context(), name, nil))
+		}
+		c.requireIntactBackup(objects, id)
+		names = append(names, "manifests/.index")
+		require.NoError(c.t, objects.Put(c.t.Context(), "manifests/.index", nil))
+		c.requireIntactBackup(objects, id)
+		for _, name := range names {
+			require.Contains(c.t, objects.CopyObjects(), name)
+		}
+	})
+}
