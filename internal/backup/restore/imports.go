@@ -22,6 +22,46 @@ func (r *restore) indexImports(ctx context.Context) {
 	}
 }
 
+// restoreImportPrivacy restores protocol.Collection.ImportedVolumes. It precedes the end of the restore, from which on the cluster forwards reads.
+func (r *restore) restoreImportPrivacy(ctx context.Context) error {
+	// A backup at cluster version 4 has the collection of an imported volume only in its summaries.
+	sourcesByCollection := map[string][]uint32{}
+	for _, summary := range r.Manifest.Volumes {
+		if summary.ImportSource != 0 && !summary.IsDropped {
+			sourcesByCollection[summary.Collection] = append(sourcesByCollection[summary.Collection], summary.ImportSource)
+		}
+	}
+	for _, settings := range r.Manifest.Cluster.GetCollections() {
+		sources := slices.Concat(settings.ImportedVolumes, sourcesByCollection[settings.Name])
+		if !settings.IsPrivate || len(sources) == 0 {
+			continue
+		}
+		if err := r.addImportedVolumes(ctx, settings.Name, sources); err != nil {
+			return fmt.Errorf("keep the imported volumes of the collection %q private: %w", settings.Name, err)
+		}
+	}
+	return nil
+}
+
+// addImportedVolumes changes nothing in a repetition, since a change of a collection needs most volume servers.
+func (r *restore) addImportedVolumes(ctx context.Context, name string, sources []uint32) error {
+	hasSources := func(settings *protocol.Collection) bool {
+		return settings.Name == name && !slices.ContainsFunc(sources, func(source uint32) bool {
+			_, isListed := slices.BinarySearch(settings.ImportedVolumes, source)
+			return !isListed
+		})
+	}
+	cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
+	if err != nil || slices.ContainsFunc(cluster.Collections, hasSources) {
+		return err
+	}
+	settings, err := clusterclient.Call(ctx, r.Cluster, protocol.ConfigureCollection, &protocol.ConfigureCollectionRequest{Name: name, AddedImportedVolumes: sources})
+	if err == nil && !hasSources(settings) {
+		return errors.New(`that needs cluster version 5; start every node with this release, run "smalti admin finalize", and repeat the restore`)
+	}
+	return err
+}
+
 // readImportState returns the state with which all of parts are created. It names only a map that can be restored.
 // Without a map, the next pass copies the volume again. After a cutover, the end of the restore first suspends the import.
 func (r *restore) readImportState(ctx context.Context, parts []*repository.VolumeSummary) (*protocol.ImportState, error) {

@@ -29,6 +29,9 @@ const (
 )
 
 func (r *restore) restoreVolumes(ctx context.Context) error {
+	if err := r.restoreImportPrivacy(ctx); err != nil {
+		return err
+	}
 	var archives, others []*repository.VolumeSummary
 	for _, summary := range r.Manifest.Volumes {
 		switch {

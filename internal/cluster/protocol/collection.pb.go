@@ -538,10 +538,12 @@ type ConfigureCollectionRequest struct {
 	// Removes cache_max_age_seconds from the settings.
 	ResetsCacheMaxAge bool `protobuf:"varint,9,opt,name=resets_cache_max_age,json=resetsCacheMaxAge,proto3" json:"resets_cache_max_age,omitempty"`
 	// Only for the default collection, and only in the log.
-	TokenChange   *NamedTokenChange `protobuf:"bytes,10,opt,name=token_change,json=tokenChange,proto3" json:"token_change,omitempty"`
-	Guard         *CommandGuard     `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenChange *NamedTokenChange `protobuf:"bytes,10,opt,name=token_change,json=tokenChange,proto3" json:"token_change,omitempty"`
+	// Of a restore: ids to add to imported_volumes, if the collection is private. It is ignored below cluster version 5.
+	AddedImportedVolumes []uint32      `protobuf:"varint,20,rep,packed,name=added_imported_volumes,json=addedImportedVolumes,proto3" json:"added_imported_volumes,omitempty"`
+	Guard                *CommandGuard `protobuf:"bytes,100,opt,name=guard,proto3" json:"guard,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ConfigureCollectionRequest) Reset() {
@@ -640,6 +642,13 @@ func (x *ConfigureCollectionRequest) GetResetsCacheMaxAge() bool {
 func (x *ConfigureCollectionRequest) GetTokenChange() *NamedTokenChange {
 	if x != nil {
 		return x.TokenChange
+	}
+	return nil
+}
+
+func (x *ConfigureCollectionRequest) GetAddedImportedVolumes() []uint32 {
+	if x != nil {
+		return x.AddedImportedVolumes
 	}
 	return nil
 }
@@ -1187,7 +1196,7 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryMark\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\rR\x06endKey\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\x9a\x04\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xd0\x04\n" +
 	"\x1aConfigureCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreates\x18\x02 \x01(\bR\acreates\x12\x1d\n" +
@@ -1202,7 +1211,8 @@ const file_internal_cluster_protocol_collection_proto_rawDesc = "" +
 	"\x11previous_read_key\x18\b \x01(\tR\x0fpreviousReadKey\x12/\n" +
 	"\x14resets_cache_max_age\x18\t \x01(\bR\x11resetsCacheMaxAge\x12D\n" +
 	"\ftoken_change\x18\n" +
-	" \x01(\v2!.smalti.protocol.NamedTokenChangeR\vtokenChange\x123\n" +
+	" \x01(\v2!.smalti.protocol.NamedTokenChangeR\vtokenChange\x124\n" +
+	"\x16added_imported_volumes\x18\x14 \x03(\rR\x14addedImportedVolumes\x123\n" +
 	"\x05guard\x18d \x01(\v2\x1d.smalti.protocol.CommandGuardR\x05guardB\x0e\n" +
 	"\f_ttl_secondsB\x0e\n" +
 	"\f_quota_bytesB\x18\n" +

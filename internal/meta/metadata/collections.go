@@ -57,6 +57,9 @@ func (t transition) configureCollection(command *ConfigureCollection) error {
 	if err != nil {
 		return err
 	}
+	if added := command.Request.GetAddedImportedVolumes(); len(added) > 0 && settings.IsPrivate && t.version.Get() >= version.Cluster5 {
+		settings.ImportedVolumes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.ImportedVolumes, added))))
+	}
 	settings.Revision = max(collections.Revision(), command.BaseRevision) + 1
 	t.collections.Store(collections.Merge(settings))
 	return nil
