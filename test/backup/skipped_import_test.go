@@ -55,3 +55,31 @@ func TestPassCopiesTheFilesOfASkippedSegmentAgain(t *testing.T) {
 		restored.requireNeedles(client.ErrNotFound, deletedBeforeBackup, deletedAfterRestore)
 	}
 }
+
+func TestPassCopiesTheFilesOfAnImportVolumeThatWasDroppedBeforeTheCutover(t *testing.T) {
+	t.Parallel()
+	s, objects, directory, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), t.TempDir(), listNeedles(3)
+	old := oldvolume.Create(t, directory, importedVolume, oldvolume.Options{})
+	for _, batch := range [][]fileid.Needle{needles[:2], needles[2:]} {
+		for _, needle := range batch {
+			old.Put(oldvolume.File{Key: needle.Key, Cookie: needle.Cookie, Content: []byte("content")})
+		}
+		s.runCommand(6, "import", directory) // The volume is neither forwarded nor cut over.
+		s.RunCommand("admin", "seal", fmt.Sprint(s.lookUpImport().Parts[0].Volume), "--immediate")
+	}
+	require.NoError(t, s.store.Delete(t.Context(), needles[0].String()))
+	source := s.backUpTo(objects)
+	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(s.lookUpImport().Parts[0].Volume))
+	require.NoError(t, err)
+	failReads(objects, volume.Segments[0].Name)
+
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, true))
+	restored.RunCommand("admin", "finish-import", "--yes")
+	cluster.WaitUntil(t, waitTimeout, "the empty import volume is dropped", func() bool { return len(restored.lookUpImport().Parts) == 1 })
+	restored.RunCommand("admin", "finish-import", "--undo")
+	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
+	restored.runCommand(0, "import", "--source-stopped", directory)
+	restored.requireNeedles(client.ErrNotFound, needles[0])
+	restored.requireNeedles(nil, needles[1:]...)
+}

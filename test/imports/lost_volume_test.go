@@ -6,9 +6,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
+
+func TestFilesOfAWaivedImportVolumeKeepTheirSourceUntilTheyAreDeleted(t *testing.T) {
+	s, directory := startSiteWithServers(t, 6, "--racks=3"), t.TempDir()
+	old, absent := oldvolume.Create(t, directory, 1, oldvolume.Options{}), s.VolumeServers[:3]
+	lost, overwritten := newNeedle(1, 1), newNeedle(1, 2)
+	old.Put(oldvolume.File{Key: lost.Key, Cookie: lost.Cookie, Content: []byte("lost")})
+	for index, servers := range [][]*cluster.Node{absent, s.VolumeServers[3:]} {
+		old.Put(oldvolume.File{Key: overwritten.Key, Cookie: overwritten.Cookie, Content: []byte{byte(index)}})
+		s.RunCommand("import", "--source-stopped", directory)
+		s.sealParts(1)
+		s.movePart(s.lookUpImport(1).Parts[index].Volume, servers)
+	}
+	lostPart := s.lookUpImport(1).Parts[0].Volume
+	s.stopServers(absent...)
+	s.declareLoss()
+	s.acceptLoss(lostPart)
+
+	runPass := func() string { return string(s.RunCommand("import", "--source-stopped", "--json", directory)) }
+	for _, needle := range []fileid.Needle{lost, overwritten} {
+		output := runPass()
+		require.NotContains(t, output, `"isRemovable":true`)
+		require.Contains(t, output, needle.String())
+		s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
+	}
+	require.Contains(t, runPass(), `"isRemovable":true`)
+	s.requireAbsent(lost)
+}
 
 func TestPassCopiesTheFilesOfALostImportVolumeAgain(t *testing.T) {
 	s, directory := startSiteWithServers(t, 6, "--racks=3"), t.TempDir()

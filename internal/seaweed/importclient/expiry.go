@@ -43,7 +43,6 @@ func (s *Session) FindExpiry(key uint64) (expiresAtUnix int64) {
 
 // loadExpiries treats a file that has expired before the cutover as removed at the source, where an overwrite
 // may yet renew it. Until the cutover, every delete through this cluster is recorded, so it cannot be mistaken for an expiry.
-// A dropped part has no marks, so each of its files without a recorded delete counts as expired.
 func (s *Session) loadExpiries(parts []*protocol.ImportPart) {
 	for _, part := range parts {
 		if len(part.ExpiryMarks) > 0 {
@@ -58,8 +57,7 @@ func (s *Session) loadExpiries(parts []*protocol.ImportPart) {
 		if !s.tombstones.hasFile(entry.File) || s.tombstones.recorded[recordedDelete{entry.Key, entry.Cookie}] {
 			continue
 		}
-		part, _ := protocol.UnpackFile(entry.File)
-		if _, isListed := s.tombstones.parts[part]; !isListed || s.writer.hasExpiry(entry.File) {
+		if s.writer.hasExpiry(entry.File) {
 			entry.File, entry.ChunkList, s.isDirty = 0, 0, true
 		}
 	}

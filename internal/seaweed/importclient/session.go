@@ -151,7 +151,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	}
 	add(s.mapFile)
 	for _, entry := range s.entries {
-		if s.tombstones.describe(entry).State != Deleted {
+		if s.tombstones.describe(entry).State != Deleted || s.tombstones.isDeleteUnproven(entry) {
 			add(entry.File)
 			add(entry.Superseded)
 			add(entry.ChunkList)
@@ -324,6 +324,14 @@ func (s *Session) IsDeleted(key uint64, cookie uint32) bool {
 	defer s.mutex.Unlock()
 	entry, _ := s.findLocked(key)
 	return s.tombstones.recorded[recordedDelete{key, cookie}] || entry.Cookie == cookie && s.tombstones.describe(entry).State == Deleted
+}
+
+// IsDeleteUnproven reports whether the file of key gets 404, and may be lost instead of deleted. Another delete of its id ends that.
+func (s *Session) IsDeleteUnproven(key uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry, _ := s.findLocked(key)
+	return s.tombstones.isDeleteUnproven(entry)
 }
 
 // SetStamp changes the stamp of an existing entry.

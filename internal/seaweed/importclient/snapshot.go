@@ -97,6 +97,16 @@ func (t *tombstones) hasFile(file uint64) bool {
 	return file != 0 && part <= t.lastPart && (!found || deleted.Contains(key))
 }
 
+// isDeleteUnproven reports whether entry counts as deleted only because one of its parts is absent.
+// A waiver or a restore also removes a part, whose files nobody has deleted.
+func (t *tombstones) isDeleteUnproven(entry needlemap.Entry) bool {
+	hasTombstone := func(file uint64) bool {
+		part, key := protocol.UnpackFile(file)
+		return t.parts[part].Contains(key)
+	}
+	return t.describe(entry).State == Deleted && !hasTombstone(entry.File) && !hasTombstone(entry.Superseded) && !t.recorded[recordedDelete{entry.Key, entry.Cookie}]
+}
+
 func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	described := Entry{Key: entry.Key, Cookie: entry.Cookie, Stamp: entry.Stamp}
 	if t.hasFile(entry.File) || t.hasFile(entry.Superseded) || entry.File != 0 && t.recorded[recordedDelete{entry.Key, entry.Cookie}] {
@@ -174,11 +184,11 @@ func (c *Cluster) checkMissingParts(ctx context.Context, snapshot *Snapshot) err
 	return nil
 }
 
-// hasUncommittedFile reports whether a rebuild has lost the commit of a file that an entry needs.
+// hasUncommittedFile reports whether a file that an entry needs has lost its commit, as in a rebuild, or its whole part.
 func (s *Snapshot) hasUncommittedFile(parts []*protocol.ImportPart) bool {
 	return slices.ContainsFunc(s.entries, func(entry needlemap.Entry) bool {
 		id, key := protocol.UnpackFile(entry.File)
-		return slices.ContainsFunc(parts, func(part *protocol.ImportPart) bool {
+		return s.tombstones.isDeleteUnproven(entry) || slices.ContainsFunc(parts, func(part *protocol.ImportPart) bool {
 			return part.Volume == id && !bitmap.Bitmap(part.Committed).Contains(key) && !bitmap.Bitmap(part.Deleted).Contains(key)
 		})
 	})

@@ -66,6 +66,7 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		if f.isDisputed = f.overwritesHeld() && p.session.MayHaveExpired(f.Key, f.Cookie, f.TTL > 0 && !p.options.DropsTTL); !f.isDisputed {
+			p.checkDeleteEvidence(f)
 			return nil
 		}
 		err = fmt.Errorf("%w; the imported version has since expired or been deleted", importclient.ErrExpiringOverwrite)
@@ -85,6 +86,18 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err, isDisputed: f.isDisputed}
 	}
 	return nil
+}
+
+// checkDeleteEvidence keeps the volume from being removable if f, whose id gets 404, may be the only copy of a live file.
+func (p *pass) checkDeleteEvidence(f *file) {
+	if f.Cookie != f.held.Cookie || !p.session.IsDeleteUnproven(f.Key) {
+		return
+	}
+	warning := f.subject
+	warning.Cause = `its import volume is gone, so it is either deleted or lost: save it from SeaweedFS under a new id if you need it, and then "smalti rm" this id`
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unprovenDeletes[f.Key] = warning
 }
 
 // overwritesHeld reports whether f is a later write than the held version. A vacuum resets the counts, so other content or a later time then suffices.

@@ -34,11 +34,13 @@ type pass struct {
 	previousDifferences map[uint64]difference
 	prepareChange       func()
 
-	// mutex guards refusals, keyConflicts, job.result, and the votes and differences of history.
+	// mutex guards refusals, keyConflicts, unprovenDeletes, job.result, and the votes and differences of history.
 	mutex sync.Mutex
 	// refusals has the latest version of each key that could not be imported. Another replica may still supply it.
 	refusals     map[uint64]refusal
 	keyConflicts []keyConflict
+	// unprovenDeletes has the keys that a local replica has, and for which IsDeleteUnproven holds.
+	unprovenDeletes map[uint64]Warning
 }
 
 type refusal struct {
@@ -75,7 +77,7 @@ func (im *Importer) runPass(ctx context.Context, j *job) (outcome, error) {
 			return finished, nil
 		}
 	}
-	p := &pass{Importer: im, job: j, session: session, refusals: map[uint64]refusal{}, localReplicas: map[string]replica{}}
+	p := &pass{Importer: im, job: j, session: session, refusals: map[uint64]refusal{}, localReplicas: map[string]replica{}, unprovenDeletes: map[uint64]Warning{}}
 	if p.history, err = decodeHistory(session.Progress(), j.result.Collection); err != nil {
 		return finished, err
 	}
@@ -251,6 +253,9 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 	for _, key := range slices.Sorted(maps.Keys(p.refusals)) {
 		p.Report(p.refusals[key].event)
 	}
+	for _, key := range slices.Sorted(maps.Keys(p.unprovenDeletes)) {
+		p.Report(p.unprovenDeletes[key])
+	}
 	lostCount := 0
 	for held := range p.session.Entries() {
 		if held.State == importclient.Live {
@@ -273,7 +278,7 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 	case p.isDryRun():
 		result.State = StateChecked
 	case p.session.IsSwitched():
-		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals)+p.conflicts.keyCount+lostCount == 0
+		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals)+len(p.unprovenDeletes)+p.conflicts.keyCount+lostCount == 0
 	default:
 		result.State = StateCopied
 	}

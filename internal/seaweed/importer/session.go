@@ -21,6 +21,7 @@ type session interface {
 	SetProgress(progress []byte)
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
+	IsDeleteUnproven(key uint64) bool
 	NeedsCopy(key uint64) bool
 	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
 	FindExpiry(key uint64) (expiresAtUnix int64)
@@ -64,6 +65,7 @@ func (*drySession) IsSwitched() bool              { return false }
 func (s *drySession) Progress() []byte            { return s.progress }
 func (s *drySession) SetProgress(progress []byte) { s.progress = progress }
 func (*drySession) IsDeleted(uint64, uint32) bool { return false }
+func (*drySession) IsDeleteUnproven(uint64) bool  { return false }
 func (*drySession) NeedsCopy(uint64) bool         { return false }
 func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }

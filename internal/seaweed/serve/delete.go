@@ -64,7 +64,7 @@ func (s *Service) deleteMapped(ctx context.Context, r route, needle fileid.Needl
 		return size, chunkList, err
 	}
 	// The old cluster may have the file, for the next pass to find. Even a read-only volume can be made writable again.
-	return 0, 0, cmp.Or(s.recordDelete(ctx, r, needle), err)
+	return 0, chunkList, cmp.Or(s.recordDelete(ctx, r, needle), err)
 }
 
 // deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong or cannot be checked.

@@ -36,6 +36,7 @@ type Files interface {
 	OpenFile(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID, expected blobapi.Range) (blobapi.File, error)
 	// OpenInternally opens a map or a superseded file. No client delays its closing, so it may take memory that downloads may not.
 	OpenInternally(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID) (blobapi.File, error)
+	// DeleteFile fails with errDeleted if the import volume is dropped or lost.
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
 	// GetLocalState returns the state that this server's replica of part has, or nil without one.
 	GetLocalState(part uint32) *protocol.ImportState

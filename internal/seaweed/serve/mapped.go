@@ -163,7 +163,7 @@ func (v *mappedVolume) open(ctx context.Context, needle fileid.Needle, expected 
 	return v.files.OpenFile(ctx, barrier, id, expected)
 }
 
-// delete reports whether the map has a file for the key. It returns the key's chunk list, or 0.
+// delete reports whether the map has a file for the key, in an import volume that can store its tombstone. It returns the key's chunk list, or 0.
 // It deletes the superseded file too, since a server with an earlier map may serve that.
 func (v *mappedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
 	barrier, err := v.files.WaitForBarrier(ctx)
@@ -178,20 +178,27 @@ func (v *mappedVolume) delete(ctx context.Context, needle fileid.Needle) (size i
 		return 0, true, 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
 	}
 	if _, err = v.deleteFile(ctx, entry.Superseded); err == nil {
-		size, err = v.deleteFile(ctx, entry.File)
+		size, hasFile, err = v.storeTombstone(ctx, entry.File)
 	}
-	return size, entry.File != 0, entry.ChunkList, err
+	return size, hasFile, entry.ChunkList, err
 }
 
 func (v *mappedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {
+	size, _, err = v.storeTombstone(ctx, file)
+	return size, err
+}
+
+// storeTombstone returns false without an error if file is 0, or its import volume is dropped or lost.
+func (v *mappedVolume) storeTombstone(ctx context.Context, file uint64) (size int64, isStored bool, _ error) {
 	if file == 0 {
-		return 0, nil
+		return 0, false, nil
 	}
 	id, err := v.signFile(ctx, file)
-	if errors.Is(err, errDeleted) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+	if err == nil {
+		size, err = v.files.DeleteFile(ctx, id)
 	}
-	return v.files.DeleteFile(ctx, id)
+	if errors.Is(err, errDeleted) {
+		return 0, false, nil
+	}
+	return size, err == nil, err
 }

@@ -97,7 +97,7 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	// The metadata cannot store the tombstone of an import volume that it lacks.
 	replicas, err := p.locate(ctx, id.Volume)
 	if rpc.CodeOf(err) == rpc.NotFound {
-		return 0, nil
+		return 0, errDeleted
 	} else if err != nil {
 		return 0, err
 	}
