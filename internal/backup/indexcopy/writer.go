@@ -131,7 +131,7 @@ func (w *ObjectWriter) writeParts(ctx context.Context, bucketID uint64, object *
 			_, _ = w.index.applyWithin(context.WithoutCancel(ctx), abandonTimeout, &schema.Operation{Kind: &schema.Operation_AbortUpload{AbortUpload: &schema.AbortUpload{Upload: upload}}})
 		}
 	}()
-	completion := &schema.CompleteUpload{Upload: upload, Condition: condition, Checksum: object.Checksum}
+	completion := &schema.CompleteUpload{Upload: upload, Condition: condition, Checksum: object.Checksum, ContentMd5: object.ContentMd5}
 	for _, part := range object.Parts {
 		_, err := w.copyContent(ctx, part.Content, func(copied *schema.Content) *schema.Operation {
 			return &schema.Operation{Kind: &schema.Operation_PutPart{PutPart: &schema.PutPart{Upload: upload, Number: part.Number, Content: copied}}}

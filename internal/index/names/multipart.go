@@ -63,6 +63,9 @@ func (t *transaction) completeUpload(operation *schema.CompleteUpload, result *s
 		t.writeRow(makePartKey(upload.Id, part.Number), part)
 	}
 	object.Metadata, object.Tags = target.Metadata, target.Tags
+	if t.state.ClusterVersion >= uint32(version.Cluster5) {
+		object.ContentMd5 = operation.ContentMd5
+	}
 	t.replaceObject(row, object)
 	// From here on, only the object's row has the metadata and tags.
 	object.Metadata, object.Tags, target.Metadata, target.Tags = nil, nil, nil, nil

@@ -2183,8 +2183,10 @@ type CompleteUpload struct {
 	Checksum *Checksum `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// If not 0, the highest version among the parts that the gateway has read.
 	MaxPartVersion uint64 `protobuf:"varint,5,opt,name=max_part_version,json=maxPartVersion,proto3" json:"max_part_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, it becomes Object.content_md5, from cluster version 5 on. Only a restore sets it.
+	ContentMd5    []byte `protobuf:"bytes,6,opt,name=content_md5,json=contentMd5,proto3" json:"content_md5,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteUpload) Reset() {
@@ -2250,6 +2252,13 @@ func (x *CompleteUpload) GetMaxPartVersion() uint64 {
 		return x.MaxPartVersion
 	}
 	return 0
+}
+
+func (x *CompleteUpload) GetContentMd5() []byte {
+	if x != nil {
+		return x.ContentMd5
+	}
+	return nil
 }
 
 type ListedPart struct {
@@ -3120,13 +3129,15 @@ const file_internal_index_schema_commands_proto_rawDesc = "" +
 	"\aPutPart\x12/\n" +
 	"\x06upload\x18\x01 \x01(\v2\x17.smalti.index.UploadRefR\x06upload\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12/\n" +
-	"\acontent\x18\x03 \x01(\v2\x15.smalti.index.ContentR\acontent\"\x86\x02\n" +
+	"\acontent\x18\x03 \x01(\v2\x15.smalti.index.ContentR\acontent\"\xa7\x02\n" +
 	"\x0eCompleteUpload\x12/\n" +
 	"\x06upload\x18\x01 \x01(\v2\x17.smalti.index.UploadRefR\x06upload\x125\n" +
 	"\tcondition\x18\x02 \x01(\v2\x17.smalti.index.ConditionR\tcondition\x12.\n" +
 	"\x05parts\x18\x03 \x03(\v2\x18.smalti.index.ListedPartR\x05parts\x122\n" +
 	"\bchecksum\x18\x04 \x01(\v2\x16.smalti.index.ChecksumR\bchecksum\x12(\n" +
-	"\x10max_part_version\x18\x05 \x01(\x04R\x0emaxPartVersion\"6\n" +
+	"\x10max_part_version\x18\x05 \x01(\x04R\x0emaxPartVersion\x12\x1f\n" +
+	"\vcontent_md5\x18\x06 \x01(\fR\n" +
+	"contentMd5\"6\n" +
 	"\n" +
 	"ListedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
