@@ -53,7 +53,8 @@ func newUnissuedIDError(id string) error {
 }
 
 // resolveIDs ignores the ids of volumes that the backup lacks, unless they are reserved for imports.
-func (s Source) resolveIDs(ctx context.Context, parts importVolumes, ids []fileid.ID) (*resolvedIDs, error) {
+// includesChunks adds the files from which the imported ones were joined.
+func (s Source) resolveIDs(ctx context.Context, parts importVolumes, ids []fileid.ID, includesChunks bool) (*resolvedIDs, error) {
 	resolved := &resolvedIDs{files: names.FileSet{}, damage: map[uint32]error{}}
 	byVolume, needles := map[uint32][]fileid.ID{}, []fileid.Needle(nil)
 	for _, id := range ids {
@@ -69,7 +70,7 @@ func (s Source) resolveIDs(ctx context.Context, parts importVolumes, ids []filei
 		}
 	}
 	chunks, err := s.addNeedles(ctx, resolved, parts, needles)
-	if err == nil {
+	if err == nil && includesChunks {
 		_, err = s.addNeedles(ctx, resolved, parts, chunks)
 	}
 	return resolved, err

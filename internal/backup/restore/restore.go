@@ -25,7 +25,7 @@ import (
 
 const maxConcurrentRecords = 32
 
-var errNoIndex = errors.New("the backup has S3 buckets, so the new cluster needs a name index")
+var errNoIndex = errors.New("the source had S3 buckets or tus uploads, so the new cluster needs a name index")
 
 // ErrLostDeletes refuses a backup for which Manifest.MayLackDeletes holds, unless Config.AcceptsLostDeletes is set.
 var ErrLostDeletes = errors.New("the backup has files or S3 objects whose deletes it could not read, and a restore would serve the deleted ones; " +
@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	}
 	r.now = time.UnixMilli(cluster.EarliestTimeMs)
 	r.indexImports(ctx)
-	if r.excluded, err = r.resolveIDs(ctx, r.parts, r.ExcludedIDs); err != nil {
+	if r.excluded, err = r.resolveIDs(ctx, r.parts, r.ExcludedIDs, true); err != nil {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {

@@ -64,7 +64,7 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 			return fmt.Errorf("the backup has no collection %q", name)
 		}
 	}
-	resolved, err := u.resolveIDs(ctx, u.parts, u.IDs)
+	resolved, err := u.resolveIDs(ctx, u.parts, u.IDs, false)
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	case c.DeletedSince != "" && !hasSelector, c.Prefix != "" && len(c.Bucket) == 0:
 		return MarkUsageError(errors.New("--deleted-since needs --ids, --collection or --bucket, and --prefix needs --bucket"))
 	}
-	ids, err := readIDList(cmp.Or(c.IDs, c.Exclude))
+	ids, spellings, err := readIDList(cmp.Or(c.IDs, c.Exclude), c.IDs != "")
 	if err != nil {
 		return MarkUsageError(fmt.Errorf("%s: %w", cmp.Or(c.IDs, c.Exclude), err))
 	}
@@ -75,35 +75,52 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	defer cluster.Close()
 	defer showProgress(ctx, source.Counters)()
 	if c.DeletedSince != "" {
-		return c.undeleteFiles(ctx, source, cluster, ids)
+		return c.undeleteFiles(ctx, source, cluster, ids, spellings)
 	}
 	return c.restoreCluster(ctx, source, cluster, ids)
 }
 
-// readIDList returns nil for an empty path.
-func readIDList(path string) (ids []fileid.ID, err error) {
+// readIDList returns nil for an empty path. With keepsSpellings, spellings has the distinct texts of each file.
+func readIDList(path string, keepsSpellings bool) (ids []fileid.ID, spellings map[fileid.Needle][]string, err error) {
 	if path == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		defer file.Close()
 	}
-	input := newLineReader(file)
+	input, spellings := newLineReader(file), map[fileid.Needle][]string{}
 	for row := range input.listRows {
 		id, err := input.parseWholeID(row.text)
 		if err != nil {
-			return nil, row.annotateError(err)
+			return nil, nil, row.annotateError(err)
 		}
 		ids = append(ids, id)
+		if !keepsSpellings {
+			continue
+		}
+		if text := findSpelling(row.text, id); !slices.Contains(spellings[id.Needle()], text) {
+			spellings[id.Needle()] = append(spellings[id.Needle()], text)
+		}
 	}
 	if len(ids) == 0 && input.Err() == nil {
-		return nil, errors.New("the list has no file id; omit the flag if that is intended")
+		return nil, nil, errors.New("the list has no file id; omit the flag if that is intended")
 	}
-	return ids, input.Err()
+	return ids, spellings, input.Err()
+}
+
+// findSpelling returns the text in line that parseRowID has parsed as id. An imported id has many.
+func findSpelling(line string, id fileid.ID) string {
+	for _, match := range idPattern.FindAllStringSubmatch(line, -1) {
+		text := match[1] + "," + match[2]
+		if parsed, err := fileid.ParseAny(text); err == nil && parsed == id {
+			return text
+		}
+	}
+	return id.String()
 }
 
 func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Source, cluster *client.Client, excludedIDs []fileid.ID) error {
@@ -221,7 +238,9 @@ type undeletedFile struct {
 	Name   string `json:"name,omitempty"`
 }
 
-func (c *RestoreCommand) undeleteFiles(ctx context.Context, source restore.Source, cluster *client.Client, ids []fileid.ID) (err error) {
+func (c *RestoreCommand) undeleteFiles(
+	ctx context.Context, source restore.Source, cluster *client.Client, ids []fileid.ID, spellings map[fileid.Needle][]string,
+) (err error) {
 	settings := restore.UndeleteConfig{Source: source, Cluster: cluster, IDs: ids, Buckets: c.Bucket, Prefix: c.Prefix}
 	if settings.Since, err = parsePastTime(c.DeletedSince, time.Now()); err != nil {
 		return MarkUsageError(fmt.Errorf("--deleted-since: %w", err))
@@ -242,10 +261,17 @@ func (c *RestoreCommand) undeleteFiles(ctx context.Context, source restore.Sourc
 		return err
 	}
 	settings.OnFile = func(oldID, newID string) error {
-		if id, err := fileid.ParseAny(oldID); err == nil && len(ids) > 0 {
+		texts := []string{oldID}
+		if id, err := fileid.ParseAny(oldID); err == nil && len(spellings[id.Needle()]) > 0 {
 			isSaved.Store(id.Needle(), nil)
+			texts = spellings[id.Needle()]
 		}
-		return printFile(undeletedFile{OldID: oldID, NewID: newID}, oldID+"\t"+newID)
+		for _, text := range texts {
+			if err := printFile(undeletedFile{OldID: text, NewID: newID}, text+"\t"+newID); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	settings.OnObject = func(bucket, name string) error {
 		return printFile(undeletedFile{Bucket: bucket, Name: name}, quoteText("s3://"+bucket+"/"+name))
@@ -258,7 +284,7 @@ func (c *RestoreCommand) undeleteFiles(ctx context.Context, source restore.Sourc
 	for _, id := range ids {
 		if _, found := isSaved.LoadOrStore(id.Needle(), nil); !found {
 			unsavedCount++
-			fmt.Fprintln(os.Stderr, "Not saved:", id)
+			fmt.Fprintln(os.Stderr, "Not saved:", spellings[id.Needle()][0])
 		}
 	}
 	if unsavedCount > 0 {
