@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/textproto"
 	"net/url"
 	"strconv"
 	"strings"
@@ -122,6 +123,8 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("headers exceed the limit of %d bytes", config.MaxHeaderBytes)
 	case err != nil && c.readDeadline.HasExpired(): // net/http reports a timeout within a line as a malformed line.
 		return nil, http.StatusRequestTimeout, fmt.Errorf("headers are incomplete after %s", config.HeaderTimeout)
+	case errors.As(err, new(textproto.ProtocolError)): // Its text has the line, which may have a token.
+		return nil, http.StatusBadRequest, errors.New("malformed header line: expected a name, a colon, and a value without control characters")
 	case err != nil:
 		return nil, http.StatusBadRequest, err
 	case request.ProtoMajor != 1:

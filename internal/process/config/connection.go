@@ -7,6 +7,10 @@ import (
 	"net"
 	"os"
 	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
@@ -32,10 +36,16 @@ func (c *Connection) Resolve() (addresses []string, token string, tlsConfig *tls
 	}
 	if token = c.Token; token == "" && c.TokenFile != "" {
 		text, err := os.ReadFile(c.TokenFile)
+		if err == nil {
+			text, _, err = transform.Bytes(textunicode.BOMOverride(transform.Nop), text)
+		}
 		if err != nil {
 			return nil, "", nil, fmt.Errorf("--token-file: %w", err)
 		}
-		token = strings.TrimPrefix(string(text), byteOrderMark)
+		token = string(text)
+	}
+	if token = strings.TrimSpace(token); strings.ContainsFunc(token, unicode.IsControl) {
+		return nil, "", nil, errors.New("the token of --token or --token-file has a control character; expected one line of text")
 	}
 	if c.CAFile != "" {
 		tlsConfig = &tls.Config{}
@@ -45,5 +55,5 @@ func (c *Connection) Resolve() (addresses []string, token string, tlsConfig *tls
 	} else if strings.Contains(strings.ToLower(strings.Join(c.Metadata, ",")), "https://") {
 		return nil, "", nil, errors.New("--metadata has an https address, which needs --ca-file")
 	}
-	return addresses, strings.TrimSpace(token), tlsConfig, nil
+	return addresses, token, tlsConfig, nil
 }
