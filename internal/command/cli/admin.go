@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -130,6 +131,9 @@ func (c *volumesCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	return s.printResult(&protocol.ListVolumeDetailsResponse{Volumes: volumes}, func() error {
+		// A node of a release before cluster version 4 leaves the count at 0.
+		hasTolerance := slices.ContainsFunc(volumes, func(volume *protocol.VolumeDetail) bool { return volume.TolerableFailureCount != 0 }) ||
+			len(volumes) == 0 || s.requireClusterVersion(ctx, version.Cluster4) == nil
 		t := newTable("VOLUME", "STATE", "FILES", "DELETED", "SIZE", "GARBAGE", "CODE", "SURVIVES", "REPLICAS")
 		for _, volume := range volumes {
 			size, garbage := volume.Stripe.GetShardBytes()*uint64(volume.Stripe.GetDataCount()), volume.Stripe.GetGarbageBytes()
@@ -138,8 +142,12 @@ func (c *volumesCommand) Run(ctx context.Context, s *adminSession) error {
 				size, garbage = max(size, replica.SizeBytes), max(garbage, replica.GarbageBytes)
 				replicas = append(replicas, replica.Address+describeReplica(replica))
 			}
+			tolerance := "?"
+			if hasTolerance {
+				tolerance = fmt.Sprint(max(volume.TolerableFailureCount, 0))
+			}
 			t.addRow(volume.Id, strings.ToLower(strings.TrimPrefix(volume.State.String(), "VOLUME_STATE_")), volume.LiveFileCount,
-				volume.DeletedFileCount, humanize.IBytes(size), humanize.IBytes(garbage), describeStripe(volume), max(volume.TolerableFailureCount, 0), strings.Join(replicas, " "))
+				volume.DeletedFileCount, humanize.IBytes(size), humanize.IBytes(garbage), describeStripe(volume), tolerance, strings.Join(replicas, " "))
 		}
 		if err := t.Flush(); err != nil || c.Volume == 0 || len(volumes) == 0 {
 			return err
