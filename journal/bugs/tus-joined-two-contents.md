@@ -24,9 +24,12 @@ With any offset above 0, two contents that differ only below it cause the same r
 
 **What remains.** The upload has the bytes `aaaa`. In one execution its client, with the content `aaaabbbb`, resumes. In the other, a client with `bbbbbbbb` uses its URL.
 Both send `HEAD`, and then `PATCH` with `Upload-Offset: 4` and `bbbb`, possibly from a new address. The first must get the file `aaaabbbb`, and the second must not. The protocol has no digest of the whole file, and `Upload-Checksum` covers only one request.
-A resend also gets 409 if it covers no whole block, if the stored bytes cannot be read, or if the gateway is at its `memory-limit`.
+A resend also gets 409 if it covers no whole block.
 
-**Test.** `TestOnlyAResendOfTheStoredBytesMayResume` in `test/tus`.
+**A gap in that fix.** A model tester of recorded histories resent other content while the volume servers were down. The failed comparison counted as equality, so the client got 409 and joined the file.
+Clients also resume after 423 and 503, so a comparison that fails now gives 400. A client with the same content then stops too, although its upload can still be resumed.
+
+**Test.** `TestOnlyAResendOfTheStoredBytesMayResume` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
 
 **Cost.** A request with an old offset is read, and so are the stored bytes that it overlaps, before its 409. Not measured. The protocol prescribes 409 for every wrong offset.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -60,6 +61,23 @@ func TestOnlyAResendOfTheStoredBytesMayResume(t *testing.T) {
 		expectResponse(expectedStatus)
 		first.expectContent(first.expectPatch(http.StatusNoContent, target, storedSize, content[storedSize:]).Get(fileIDHeader), content)
 	}
+}
+
+func TestResendThatCannotBeComparedDoesNotResume(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := gatewayClient{t, c.Gateways[0]}
+	const size, storedSize = 100_000, 50_000
+	content := generateContent(size)
+	target := g.createUpload("", size)
+	g.expectPatch(http.StatusNoContent, target, 0, content[:storedSize])
+
+	cluster.Kill(g.node)
+	g.node.Command = append(g.node.Command, "--retry-timeout", "3s")
+	cluster.Restart(g.node)
+	cluster.Kill(c.VolumeServers...)
+	g.expectPatch(http.StatusBadRequest, target, 0, generateContent(size))
+	require.Equal(t, storedSize, g.describeUpload(target).getOffset())
 }
 
 func TestResumptionWithOtherContentJoinsNoFile(t *testing.T) {

@@ -3,11 +3,14 @@ package tus
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
@@ -18,8 +21,15 @@ import (
 // an upload's URL could otherwise read a private file by guessing one byte at a time.
 const comparedBlockSize = 4 << 10
 
+// comparisonMemoryTimeout lets the parts of other requests end.
+const comparisonMemoryTimeout = maxPartAge
+
 // errOtherContent replaces a 409, after which a client would resume, and take the joined file for its own.
 var errOtherContent = rpc.Errorf(rpc.InvalidArgument, "the upload already has other bytes at the offsets of this request: create a new upload for this content")
+
+// errUncomparedContent has the status of errOtherContent, since clients also resume after 423 and 503.
+var errUncomparedContent = rpc.Errorf(rpc.InvalidArgument,
+	"the upload already has bytes at the offsets of this request, which cannot be compared now: resume it only if they are from this content, or else create a new upload")
 
 // checkRefusedPatch compares the body of a request that tusd has refused for its Upload-Offset.
 func (s *store) checkRefusedPatch(ctx context.Context, e *exchange) {
@@ -27,8 +37,8 @@ func (s *store) checkRefusedPatch(ctx context.Context, e *exchange) {
 		return
 	}
 	offset, err := strconv.ParseInt(e.request.Header.Get("Upload-Offset"), 10, 64)
-	if err == nil && offset < int64(e.upload.Offset) && s.hasOtherContent(ctx, e.upload.Id, offset, e.body) {
-		e.storeErr = errOtherContent
+	if err == nil && offset < int64(e.upload.Offset) {
+		e.storeErr = s.checkResentBytes(ctx, e.upload.Id, offset, e.body)
 	}
 }
 
@@ -48,8 +58,7 @@ func (u *upload) checkRefusedParts(ctx context.Context, rest io.Reader) error {
 	for _, file := range u.refusal.files {
 		reader, err := u.store.files.OpenRange(ctx, file.ID, 0, file.Size)
 		if err != nil {
-			u.refusal.hasGap = true
-			break
+			return errUncomparedContent
 		}
 		defer reader.Close()
 		readers = append(readers, reader)
@@ -57,37 +66,53 @@ func (u *upload) checkRefusedParts(ctx context.Context, rest io.Reader) error {
 	if !u.refusal.hasGap {
 		readers = append(readers, rest)
 	}
-	if u.store.hasOtherContent(ctx, u.row.Id, int64(u.row.Offset), io.MultiReader(readers...)) {
-		return errOtherContent
+	return u.store.checkResentBytes(ctx, u.row.Id, int64(u.row.Offset), io.MultiReader(readers...))
+}
+
+// checkResentBytes returns nil if sent, which starts at offset, equals the stored bytes in every block that it covers.
+func (s *store) checkResentBytes(ctx context.Context, id []byte, offset int64, sent io.Reader) error {
+	c := &comparison{sent: sent, offset: (offset + comparedBlockSize - 1) / comparedBlockSize * comparedBlockSize}
+	if !c.skipBytes(c.offset - offset) {
+		return nil
+	}
+	blockSize := int64(comparedBlockSize)
+	for range 2 { // The parts disappear when the upload is finished.
+		row, err := s.readUpload(ctx, id)
+		if errors.Is(err, errNoSuchUpload) {
+			return err
+		} else if err != nil {
+			break
+		}
+		if blockSize = min(comparedBlockSize, int64(row.Offset)-c.offset); blockSize < min(c.offset+1, comparedBlockSize) {
+			return nil
+		}
+		if isDifferent, err := s.compareStoredBytes(ctx, row, c); isDifferent {
+			return errOtherContent
+		} else if err == nil {
+			return nil
+		}
+	}
+	if c.skipBytes(blockSize) {
+		return errUncomparedContent
 	}
 	return nil
 }
 
-// hasOtherContent reports whether sent, which starts at offset, is known to differ from the stored bytes.
-func (s *store) hasOtherContent(ctx context.Context, id []byte, offset int64, sent io.Reader) bool {
-	if s.Buffers.Reserve(bufferpool.SegmentSize, bufferpool.ShareStream) != nil {
-		return false
+func (s *store) compareStoredBytes(ctx context.Context, row *schema.Upload, c *comparison) (isDifferent bool, _ error) {
+	for deadline := time.Now().Add(comparisonMemoryTimeout); ; {
+		if err := s.Buffers.Reserve(bufferpool.SegmentSize, bufferpool.ShareStream); err == nil {
+			break
+		} else if time.Now().After(deadline) || !async.Sleep(ctx, offsetPollInterval) {
+			return false, err
+		}
 	}
 	defer s.Buffers.Unreserve(bufferpool.SegmentSize)
-	c := &comparison{sent: sent, offset: (offset + comparedBlockSize - 1) / comparedBlockSize * comparedBlockSize}
-	if _, err := io.CopyN(io.Discard, sent, c.offset-offset); err != nil {
-		return false
+	stored, err := s.openStoredBytes(ctx, row, c.offset)
+	if err != nil {
+		return false, err
 	}
-	for range 2 { // The parts disappear when the upload is finished.
-		row, err := s.readUpload(ctx, id)
-		if err != nil || int64(row.Offset)-c.offset < min(c.offset+1, comparedBlockSize) {
-			return false
-		}
-		stored, err := s.openStoredBytes(ctx, row, c.offset)
-		if err != nil {
-			continue
-		}
-		isDifferent, err := c.compareBlocks(stored, int64(row.Offset))
-		if _ = stored.Close(); err == nil {
-			return isDifferent
-		}
-	}
-	return false
+	defer stored.Close()
+	return c.compareBlocks(stored, int64(row.Offset))
 }
 
 func (s *store) openStoredBytes(ctx context.Context, row *schema.Upload, offset int64) (io.ReadCloser, error) {
@@ -110,6 +135,12 @@ func (s *store) openStoredBytes(ctx context.Context, row *schema.Upload, offset 
 type comparison struct {
 	sent   io.Reader
 	offset int64
+}
+
+// skipBytes reports whether the body had byteCount more bytes.
+func (c *comparison) skipBytes(byteCount int64) bool {
+	_, err := io.CopyN(io.Discard, c.sent, byteCount)
+	return err == nil
 }
 
 // compareBlocks ends at endOffset, or with the body. After an error of stored, it can continue with another reader.
