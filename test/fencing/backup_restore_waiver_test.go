@@ -20,7 +20,7 @@ import (
 )
 
 func TestWaiverEndsTheRestoreOfAVolumeOnlyAfterTheLossOfTwoDisks(t *testing.T) {
-	for lostCount := range 3 {
+	for lostCount := range 4 {
 		t.Run(fmt.Sprint(lostCount, " lost disks"), func(t *testing.T) {
 			var manifest *repository.Manifest
 			var id string
@@ -53,18 +53,25 @@ func TestWaiverEndsTheRestoreOfAVolumeOnlyAfterTheLossOfTwoDisks(t *testing.T) {
 				for _, lost := range servers[:lostCount] {
 					c.powerOff(lost)
 				}
+				if lostCount == len(servers) {
+					c.startReady(c.newAddress(), newDisk())
+				}
 				c.declareLoss()
 				isListed := len(c.metadata[0].ListWaitingVolumes()) > 0
 				require.NoError(c.t, c.tryAcceptLoss(id))
 				isFinished, err := restore.Run(c.t.Context(), config)
 				require.NoError(c.t, err)
 				require.True(c.t, isFinished)
-				if lostCount < 2 {
-					c.expect(http.StatusOK, http.MethodGet, servers[2], id, "")
-				} else {
+				switch lostCount {
+				case 3:
+					require.NoError(c.t, c.tryAcceptLoss(id))
+					require.NotContains(c.t, c.metadata[0].ListWaitingVolumes()["lost"], c.parseVolume(id))
+				case 2:
 					c.waitForOnlyStatus(http.StatusNotFound, id)
+				default:
+					c.expect(http.StatusOK, http.MethodGet, servers[2], id, "")
 				}
-				require.Equal(c.t, lostCount == 2, isListed)
+				require.Equal(c.t, lostCount >= 2, isListed)
 			})
 		})
 	}

@@ -114,6 +114,13 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		HasUnwaivedReplica: len(change.WaivedReplicas) > 0 || hasUnclearedVoters, HasAwaitedReplica: len(awaited) > 0,
 	}) {
 	case readstate.Drop:
+		if status.IsBeingRestored() { // The restore can then finish, after which the log permits the drop.
+			waiver.Action = protocol.VolumeWaiver_WAIVE
+			break
+		} else if state.IsIDOfRunningRestore(id) {
+			waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "it can be dropped only after the restore; finish that with smalti restore --skip-damaged"
+			return waiver, nil
+		}
 		waiver.Action, waiver.RetiresStripe, change.Action = protocol.VolumeWaiver_DROP, false, metadata.VolumeChange_SEAL
 		if status.State == metadata.Sealed {
 			change.Action = metadata.VolumeChange_DROP

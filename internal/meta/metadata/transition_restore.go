@@ -35,6 +35,11 @@ func (s *State) GetRestore() (id uint64, isRunning bool) {
 // IsRestoring reports whether a restore has begun and not finished.
 func (s *State) IsRestoring() bool { return s.current.Load().findRestoreRange().isBeingRestored() }
 
+// IsIDOfRunningRestore reports whether a restore that has not finished owns volumeID, so that its volume cannot be dropped.
+func (s *State) IsIDOfRunningRestore(volumeID uint32) bool {
+	return s.current.Load().findUnknownRange(volumeID).isBeingRestored()
+}
+
 func (x *VolumeRange) isBeingRestored() bool { return x.GetRestoreId() != 0 && !x.IsLost }
 
 func (c *contents) findRestoreRange() *VolumeRange {

@@ -57,7 +57,7 @@ func (o *Overview) findProblems() []string {
 	if o.IsCurrent {
 		waiting := maps.Clone(o.WaitingVolumes)
 		if o.isRestoring {
-			delete(waiting, readstate.Incomplete.String()) // The restore completes them, and a waiver would give their files up.
+			delete(waiting, readstate.Incomplete.String()) // They have lost two disks, and the remedy of a rebuild does not apply to a restore.
 		}
 		problems.addWaitingVolumes(waiting)
 		problems.add(o.awaitsUnknownVolumes, "Unknown volume ids get 503, and backups are incomplete ("+o.describeUnknownVolumeRemedy()+")")
