@@ -2,7 +2,10 @@ package simulation
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
@@ -32,9 +35,28 @@ func (s *simulation) checkEmptyVolumesDropped() error {
 		}
 	}
 	for _, volume := range volumes {
-		if !hasCopy[volume.Id] {
+		if !hasCopy[volume.Id] && !s.hasArchiveFile(volume.Id) {
 			return fmt.Errorf("an empty volume is not dropped: %v", volume)
 		}
 	}
 	return nil
+}
+
+// archiveFileName matches the name of a file of the index's archive, whose content has no marker for scanDisks.
+var archiveFileName = regexp.MustCompile(`(checkpoint|journal|branch)-\d+-\d+-\d+`)
+
+// hasArchiveFile reports whether a replica of volume, retired or not, stores a file of the index's archive.
+func (s *simulation) hasArchiveFile(volume uint32) bool {
+	for _, server := range s.listMachines(volumeRole) {
+		for _, d := range server.disks {
+			device := d.device.Clone()
+			names, _ := device.ReadDir("/data") // A new disk has no directory.
+			for _, name := range filterElements(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprint(volume, "-")) }) {
+				if data, _ := vfs.ReadFile(device, "/data/"+name); archiveFileName.Match(data) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
