@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	maxBatchesInFlight = 4
 	maxBatchLength     = 4096
 	maxQueueLength     = 64 << 10
+	// maxSerialCallbackCount bounds the callbacks that one goroutine runs. Each takes contended mutexes, and on
+	// a saturated server waits for a thread after each of them, so a whole batch would take most of a second.
+	maxSerialCallbackCount = 32
 )
 
 var errQueueFull = rpc.Errorf(rpc.Unavailable, "overloaded: %d requests are waiting for the metadata nodes", maxQueueLength)
@@ -79,17 +83,32 @@ func (b *batcher[Item, Result]) sendBatch(batch []batchEntry[Item, Result]) (com
 	if err == nil && len(results) != len(items) {
 		err = rpc.Errorf(rpc.Unimplemented, "a metadata node returned %d results for %d files", len(results), len(items))
 	}
+	if err == nil {
+		deliverResults(batch, results)
+		return len(batch)
+	}
 	for index, entry := range batch {
-		switch {
-		case err == nil:
-			entry.done(results[index], nil)
-		case isRetryable(err) && b.ctx.Err() == nil && time.Until(entry.deadline) >= minAttemptTime:
+		if isRetryable(err) && b.ctx.Err() == nil && time.Until(entry.deadline) >= minAttemptTime {
 			return index
-		default:
-			entry.done(*new(Result), err)
 		}
+		entry.done(*new(Result), err)
 	}
 	return len(batch)
+}
+
+// deliverResults returns when the callback of each entry has.
+func deliverResults[Item, Result any](batch []batchEntry[Item, Result], results []Result) {
+	deliverFrom := func(start int) {
+		for index := start; index < min(start+maxSerialCallbackCount, len(batch)); index++ {
+			batch[index].done(results[index], nil)
+		}
+	}
+	var workers sync.WaitGroup
+	for start := maxSerialCallbackCount; start < len(batch); start += maxSerialCallbackCount {
+		workers.Go(func() { deliverFrom(start) })
+	}
+	deliverFrom(0)
+	workers.Wait()
 }
 
 func (b *batcher[Item, Result]) getQueueLength() float64 { return float64(b.queueLength.Load()) }
