@@ -46,7 +46,7 @@ The limit of 128, which fell to 16 while goroutines waited for a thread, was tun
 Deletes took up to 10 s from its fifth second on, and a closed loop reached 44,000 a second over HTTP, against 79,000 for release 0.3.0.
 
 A volume server now admits as many deletes as it has ended in 100 ms, and at least 128. On four cores that is about the old limit, and by Little's law a purge adds about 100 ms on any hardware.
-The limit falls only while deletes wait, by half in 0.8 s, so it survives an outage and the backlog after it. Only a gateway still yields by its saturation.
+The limit falls only while deletes wait [and some succeed](bugs/backlog-of-deletes-is-served-out-of-order.md), by half in 0.8 s, so it survives an outage and the backlog after it. Only a gateway still yields by its saturation.
 
 A server that has just started has no measurement. With 128, five deletes of the backlog after a crash of all nodes took 1.1 s, so it starts at 512.
 

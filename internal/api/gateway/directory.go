@@ -78,12 +78,12 @@ func (s *Server) LocateFile(r *http.Request, id string) ([]httpapi.Location, err
 }
 
 // DeleteFile implements blobapi.Backend.
-func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (int64, error) {
+func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
 	release, err := s.deleteLimiter.Admit(ctx)
 	if err != nil {
 		return 0, err
 	}
-	defer release()
-	size, err := s.client.DeleteAndGetSize(ctx, id.String())
+	defer func() { release(err) }()
+	size, err = s.client.DeleteAndGetSize(ctx, id.String())
 	return size, attributeRefusal(err)
 }

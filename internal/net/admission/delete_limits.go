@@ -14,6 +14,7 @@ const (
 	// A server that has just started has no measurement, and gets the backlog of its absence.
 	initialVolumeDeleteLimit = 512
 	// The limit falls by 1/deleteLimitDecayDivisor in a window in which deletes wait, so that it outlasts the backlog of a fault.
+	// It stays if no delete succeeds in the window: an outage says nothing about the server's capacity.
 	deleteLimitDecayDivisor = 12
 
 	// GatewayDeleteLimit keeps half of minRequestLimit for other requests.
@@ -27,10 +28,11 @@ const (
 // NewVolumeDeleteLimiter returns the limiter of a volume server, and registers its metrics.
 func (c *Controller) NewVolumeDeleteLimiter(metrics prometheus.Registerer) *DeleteLimiter {
 	l := c.newDeleteLimiter(metrics)
+	l.callQueue = &queue{resource: deleteCallResource{l}, refusals: l.queue.refusals, isAlwaysFIFO: true}
 	limit, windowStart := int32(initialVolumeDeleteLimit), time.Now()
 	l.getLimit = func(now time.Time) int32 {
 		if elapsed := now.Sub(windowStart); elapsed >= deleteWindow {
-			if l.queue.length.Load() > 0 {
+			if l.hasSuccess.Swap(false) && l.queue.length.Load()+l.callQueue.length.Load() > 0 {
 				limit -= limit / deleteLimitDecayDivisor
 			}
 			endedCount := int32(time.Duration(l.timelyCount.Swap(0)) * deleteWindow / elapsed)

@@ -10,19 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const testDeleteLimit = 128
 
 func (o *outcomes) startDelete(ctx context.Context, limiter *DeleteLimiter, duration time.Duration) {
+	o.startDeleteInOutage(ctx, limiter, duration, time.Time{})
+}
+
+// startDeleteInOutage starts a delete that first waits for outageEnd, and fails if that takes timeouts.Request.
+func (o *outcomes) startDeleteInOutage(ctx context.Context, limiter *DeleteLimiter, duration time.Duration, outageEnd time.Time) {
 	o.start(func() bool {
 		release, err := limiter.Admit(ctx)
-		if err == nil {
-			time.Sleep(duration)
-			release()
+		if err != nil {
+			return false
 		}
-		return err == nil
+		if delay := max(0, time.Until(outageEnd)); delay < timeouts.Request {
+			time.Sleep(delay + duration)
+		} else {
+			time.Sleep(timeouts.Request)
+			err = context.DeadlineExceeded
+		}
+		release(err)
+		return true
 	})
 }
 
@@ -150,8 +160,78 @@ func TestServerThatHasJustStartedAdmitsItsBacklogOfDeletes(t *testing.T) {
 		}
 		deletes.Wait()
 		require.GreaterOrEqual(t, len(deletes.admitted), initialVolumeDeleteLimit)
-		knownbug.ExpectFailure(t, "Deletes are late after an outage at a high rate", `but was \[250ms`, func(t require.TestingT) {
-			require.Empty(t, deletes.refused)
+		require.Empty(t, deletes.refused)
+	})
+}
+
+// A Go client repeats a refused delete after a backoff, so a few refusals in a row take over a second.
+func TestBacklogOfDeleteCallsDrainsOldestFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		backlogCount   int
+		outageDuration time.Duration
+	}{"after a start": {3000, 0}, "after refusals in an outage": {0, 3 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const deleteInterval, deleteDuration = 250 * time.Microsecond, 80 * time.Millisecond
+				limiter := newTestController().NewVolumeDeleteLimiter(nil)
+				var earlier, later outcomes
+				for range test.backlogCount {
+					earlier.startDelete(t.Context(), limiter, deleteDuration)
+				}
+				for outageEnd := time.Now().Add(test.outageDuration); time.Now().Before(outageEnd); time.Sleep(deleteInterval) {
+					earlier.startDeleteInOutage(t.Context(), limiter, deleteDuration, outageEnd)
+				}
+				for range 2 * time.Second / deleteInterval {
+					later.startDelete(t.Context(), limiter, deleteDuration)
+					time.Sleep(deleteInterval)
+				}
+				earlier.Wait()
+				later.Wait()
+				require.Zero(t, len(later.refused))
+				require.Less(t, slices.Max(later.admitted), timeouts.Promised)
+			})
 		})
+	}
+}
+
+func TestOverloadOfDeleteCallsIsRefusedInTimeAndEndsWithItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deleteDuration = 100 * time.Millisecond
+		c := newTestController()
+		limiter := c.NewVolumeDeleteLimiter(nil)
+		var calls, requests outcomes
+		for _, conn := range c.beginRequests(t, 200) {
+			for range 200 {
+				calls.startDelete(t.Context(), limiter, deleteDuration)
+			}
+			requests.startDelete(conn.NewContext(t.Context()), limiter, deleteDuration)
+			time.Sleep(10 * time.Millisecond)
+			synctest.Wait()
+			require.LessOrEqual(t, limiter.runningCount.Load(), int32(2*initialVolumeDeleteLimit))
+		}
+		calls.Wait()
+		requests.Wait()
+		require.NotEmpty(t, calls.refused)
+		require.LessOrEqual(t, slices.Max(calls.refused), timeouts.Request)
+		require.Empty(t, requests.refused, "the deletes over HTTP get their turn")
+
+		var later outcomes
+		later.startDelete(t.Context(), limiter, 0)
+		later.Wait()
+		require.Equal(t, []time.Duration{0}, later.admitted)
+	})
+}
+
+func TestWaitingDeleteCallsLeaveRoomOnTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestController().NewVolumeDeleteLimiter(nil)
+		var deletes outcomes
+		for range initialVolumeDeleteLimit + maxWaitingDeleteCallCount {
+			deletes.startDelete(t.Context(), limiter, time.Millisecond)
+		}
+		synctest.Wait()
+		deletes.startDelete(t.Context(), limiter, time.Millisecond)
+		deletes.Wait()
+		require.Equal(t, []time.Duration{0}, deletes.refused)
 	})
 }

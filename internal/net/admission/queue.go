@@ -52,7 +52,9 @@ type queue struct {
 	refusals prometheus.Counter
 	// lifoDelay, unless 0, is the wait from which the newest is served first even without congestion.
 	lifoDelay time.Duration
-	length    atomic.Int32
+	// isAlwaysFIFO keeps the queue from becoming congested.
+	isAlwaysFIFO bool
+	length       atomic.Int32
 
 	mutex sync.Mutex
 	// waiters has lists of *waiter, oldest first.
@@ -115,10 +117,7 @@ func (q *queue) dispatch() {
 func (q *queue) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if oldest := q.waiters[PriorityDefault].Front(); oldest != nil {
-		return time.Since(oldest.Value.(*waiter).arrivalTime)
-	}
-	return 0
+	return q.getDelayLocked()
 }
 
 // recordLoss counts a caller that disconnected after it was admitted.
@@ -130,7 +129,14 @@ func (q *queue) recordLoss() {
 
 // The other methods need the mutex.
 
-func (q *queue) isCongested() bool { return q.lossCount >= congestionLossCount }
+func (q *queue) isCongested() bool { return !q.isAlwaysFIFO && q.lossCount >= congestionLossCount }
+
+func (q *queue) getDelayLocked() time.Duration {
+	if oldest := q.waiters[PriorityDefault].Front(); oldest != nil {
+		return time.Since(oldest.Value.(*waiter).arrivalTime)
+	}
+	return 0
+}
 
 func (q *queue) dispatchLocked(now time.Time) {
 	delay := min(q.admitWaiters(now), q.expireWaiters(now))

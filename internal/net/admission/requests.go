@@ -60,12 +60,16 @@ func (l *requestLimiter) acquire(now time.Time) time.Duration {
 // acquireOverdue refuses nothing during and just after a stall that the promises allow, such as a
 // metadata node's failure. In an overload, unlike a stall, requests keep ending.
 func (l *requestLimiter) acquireOverdue(queueAge time.Duration) bool {
-	if time.Since(l.progressTime) >= requestTimeout*2/3 {
-		l.stallTime = time.Now()
-	}
-	if queueAge >= timeouts.Promised || time.Since(l.stallTime) > requestTimeout {
+	if !l.admitsOverdue(queueAge) {
 		return false
 	}
 	l.runningCount.Add(1)
 	return true
+}
+
+func (l *requestLimiter) admitsOverdue(queueAge time.Duration) bool {
+	if time.Since(l.progressTime) >= requestTimeout*2/3 {
+		l.stallTime = time.Now()
+	}
+	return queueAge < timeouts.Promised && time.Since(l.stallTime) <= requestTimeout
 }

@@ -89,7 +89,7 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 	if err != nil {
 		return 0, err
 	}
-	defer release()
+	defer func() { release(err) }()
 	// A refusal ends within a heartbeat or two: the replica set settles, or this server learns that its replica is gone.
 	for deadline := time.Now().Add(timeouts.Request); ; {
 		size, err = s.deleteOnce(ctx, id)
