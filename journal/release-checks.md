@@ -2,6 +2,23 @@
 
 These are the runs of the [outside check](../docs/testing.md#the-outside-check) before each release.
 
+## Release 0.4.1
+
+`test-faults` ran for 15 minutes at `f689a43`, with seed 5145443560052962640, on an idle machine of 32 cores with 1.4% steal: 125 faults, 151 million operations, and a complete audit.
+No answer was wrong, but **it failed with 3,259 violations.** A late upload of the Go client counts twice, with its assign. In every episode the cores were 14 to 32% idle, and some task waited for one in 32 to 68% of the time. Steal reached 8% in single seconds.
+
+| Second | After | Late | Longest | Cause |
+|---|---|---|---|---|
+| 6 | The start of the deletes, with a server down | 133 deletes | 1.26 s | [Refusals and the newest-first order](bugs/backlog-of-deletes-is-served-out-of-order.md) of the limit on deletes. Fixed |
+| 326 | A power loss of all nodes, and later of three | 1 read, which failed | 10 s | Not a saved file. Two uploads with different contents had both got 503 for this id, and reads 404. It then had [the 503 of a failed upload](bugs/failed-upload-keeps-503.md), which is open. The check's probe for that 503 went to a server that was down |
+| 349 | A crash of all nodes, and a server's stop | 10 deletes | 1.17 s | As at 6 |
+| 413 to 415 | A power loss of all nodes, then of a server | 1,156 deletes | 1.50 s | As at 6 |
+| 413 | The same | 99 uploads | 1.13 s | Not established. All were to one volume, and ended 0.25 to 0.35 s after one of its servers lost power, with its last traces. They had already lasted 0.8 s, as had others. That included 0.2 s in which the load generator itself started almost no HTTP upload |
+| 472 | No new fault for 45 s; repair of an empty disk | 861 uploads | 1.26 s | One server's commits, probably [the callbacks of a large batch](bugs/callbacks-of-a-batch-run-in-sequence.md). Changed, but the cause is inferred |
+| 586 | A power loss of all nodes | 39 deletes | 1.24 s | As at 6 |
+
+The changes were tested in simulated time. The run has not been repeated with them.
+
 ## Release 0.4.0
 
 One machine of 32 cores, with the disks on tmpfs. No run lost a saved file or served a wrong byte, but **neither check passed for 15 minutes, and both long runs ended before their final audit was complete.**
