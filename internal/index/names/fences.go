@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// fenceCount bounds the rows of fences. Writes that share one by chance only cost a repetition.
+	// fenceCount bounds the rows of fences.
 	fenceCount = 1 << 16
+	// A write is overtaken by other names only if over maxRecentWriteCount of them pass its fence during its round trip.
+	maxRecentWriteCount = 4
 	// A reservation waits for its write during minReservationCommandCount commands, and twice as many as that write
 	// has already waited, which exceed its round trip. maxReservationMs bounds the cost of a write that never returns.
 	minReservationCommandCount = 128
@@ -63,9 +66,32 @@ func (t *transaction) getStartBound(operation *schema.Operation) uint64 {
 	return min(cmp.Or(operation.Guard.GetFirstRefusalSequence(), t.batchRefusalSequence, sequence), sequence)
 }
 
+func findRecentWrite(fence *schema.Fence, subject uint32) int {
+	return slices.IndexFunc(fence.RecentWrites, func(write *schema.RecentWrite) bool { return write.Subject == subject })
+}
+
+// getSubjectSequence returns the sequence of a command before which every applied write of subject had reached its sender.
+func getSubjectSequence(fence *schema.Fence, subject uint32) uint64 {
+	if index := findRecentWrite(fence, subject); index >= 0 {
+		return fence.RecentWrites[index].Sequence
+	}
+	return fence.Sequence
+}
+
+// recordWrite raises the result of getSubjectSequence for subject to at least sequence, and lowers it for no subject.
+func recordWrite(fence *schema.Fence, subject uint32, sequence uint64) {
+	write := &schema.RecentWrite{Subject: subject, Sequence: max(sequence, getSubjectSequence(fence, subject))}
+	if index := findRecentWrite(fence, subject); index >= 0 {
+		fence.RecentWrites = slices.Delete(fence.RecentWrites, index, index+1)
+	} else if len(fence.RecentWrites) >= maxRecentWriteCount {
+		fence.Sequence, fence.RecentWrites = max(fence.Sequence, fence.RecentWrites[0].Sequence), fence.RecentWrites[1:]
+	}
+	fence.RecentWrites = append(fence.RecentWrites, write)
+}
+
 // passFence reports whether operation may be applied, and then moves its fence.
 //
-// A write passes only if its caller still waited after every applied write had begun. So none of those can be
+// A write passes only if its caller still waited after every applied write of its name had begun. So none of those can be
 // what that caller did next. An operation without a guard, from an earlier release, always passes.
 func (t *transaction) passFence(operation *schema.Operation) bool {
 	sequence := t.getGuardSequence()
@@ -74,11 +100,11 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 	}
 	key, fence, guard := makeFenceKey(operation), new(schema.Fence), operation.Guard
 	t.readRow(key, fence)
-	startedBefore := t.getStartBound(operation)
+	subject, startedBefore := hashSubject(operation), t.getStartBound(operation)
 	isReserved := t.hasReservation(fence)
 	if guard != nil {
 		isBlocked := isReserved && startedBefore > fence.ReservedSequence
-		if isBlocked || fence.Sequence > guard.BaseSequence {
+		if isBlocked || getSubjectSequence(fence, subject) > guard.BaseSequence {
 			// Without a reservation, faster senders could overtake this one forever. The oldest write gets it.
 			if guard.FirstRefusalSequence != 0 && (!isReserved || startedBefore < fence.FirstRefusalSequence) {
 				fence.ReservedSequence, fence.ReservedId = sequence, guard.Id
@@ -89,9 +115,9 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 		}
 	}
 	if !isReserved || guard.GetId() == fence.ReservedId {
-		fence = &schema.Fence{Sequence: fence.Sequence, SigningTimes: fence.SigningTimes, LateRefusals: fence.LateRefusals}
+		fence.ReservedSequence, fence.ReservedId, fence.FirstRefusalSequence, fence.ReservationEndTimeMs = 0, 0, 0, 0
 	}
-	fence.Sequence = max(fence.Sequence, startedBefore)
+	recordWrite(fence, subject, startedBefore)
 	t.recordSigningTime(fence, operation)
 	t.writeRow(key, fence)
 	return true

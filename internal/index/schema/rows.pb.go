@@ -2182,7 +2182,7 @@ func (x *Lease) GetClaimCount() uint64 {
 // Fence orders the writes to the names that hash to it, from cluster version 5 on. See WriteGuard.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every applied write had reached its sender before the command with this sequence was applied.
+	// Every applied write that recent_writes does not cover had reached its sender before the command with this sequence was applied.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Unless 0, the write with reserved_id was overtaken again at this sequence, and later writes wait for it.
 	ReservedSequence uint64 `protobuf:"varint,2,opt,name=reserved_sequence,json=reservedSequence,proto3" json:"reserved_sequence,omitempty"`
@@ -2195,7 +2195,9 @@ type Fence struct {
 	// The subject is the upper half of the hash that selects the Fence.
 	SigningTimes []uint64 `protobuf:"fixed64,6,rep,packed,name=signing_times,json=signingTimes,proto3" json:"signing_times,omitempty"`
 	// Oldest first.
-	LateRefusals  []*LateRefusal `protobuf:"bytes,7,rep,name=late_refusals,json=lateRefusals,proto3" json:"late_refusals,omitempty"`
+	LateRefusals []*LateRefusal `protobuf:"bytes,7,rep,name=late_refusals,json=lateRefusals,proto3" json:"late_refusals,omitempty"`
+	// For the subjects that were written last, oldest first.
+	RecentWrites  []*RecentWrite `protobuf:"bytes,8,rep,name=recent_writes,json=recentWrites,proto3" json:"recent_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2279,6 +2281,66 @@ func (x *Fence) GetLateRefusals() []*LateRefusal {
 	return nil
 }
 
+func (x *Fence) GetRecentWrites() []*RecentWrite {
+	if x != nil {
+		return x.RecentWrites
+	}
+	return nil
+}
+
+// RecentWrite is Fence.sequence for one subject, so that its writes do not overtake those of another.
+type RecentWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       uint32                 `protobuf:"fixed32,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentWrite) Reset() {
+	*x = RecentWrite{}
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentWrite) ProtoMessage() {}
+
+func (x *RecentWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentWrite.ProtoReflect.Descriptor instead.
+func (*RecentWrite) Descriptor() ([]byte, []int) {
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecentWrite) GetSubject() uint32 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *RecentWrite) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // SignedRequest describes a request whose caller dates and signs each attempt.
 type SignedRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2293,7 +2355,7 @@ type SignedRequest struct {
 
 func (x *SignedRequest) Reset() {
 	*x = SignedRequest{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2367,7 @@ func (x *SignedRequest) String() string {
 func (*SignedRequest) ProtoMessage() {}
 
 func (x *SignedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[23]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2380,7 @@ func (x *SignedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRequest.ProtoReflect.Descriptor instead.
 func (*SignedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignedRequest) GetSigningTimeUnix() uint32 {
@@ -2357,7 +2419,7 @@ type LateRefusal struct {
 
 func (x *LateRefusal) Reset() {
 	*x = LateRefusal{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2431,7 @@ func (x *LateRefusal) String() string {
 func (*LateRefusal) ProtoMessage() {}
 
 func (x *LateRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[24]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2444,7 @@ func (x *LateRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateRefusal.ProtoReflect.Descriptor instead.
 func (*LateRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LateRefusal) GetSubject() uint32 {
@@ -2426,7 +2488,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2500,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[25]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2513,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Attempt) GetInvocationId() uint64 {
@@ -2479,7 +2541,7 @@ type RetryList struct {
 
 func (x *RetryList) Reset() {
 	*x = RetryList{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2553,7 @@ func (x *RetryList) String() string {
 func (*RetryList) ProtoMessage() {}
 
 func (x *RetryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[26]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2566,7 @@ func (x *RetryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryList.ProtoReflect.Descriptor instead.
 func (*RetryList) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetryList) GetAttempts() []*Attempt {
@@ -2536,7 +2598,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2610,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[27]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2623,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Result) GetStatus() Status {
@@ -2638,7 +2700,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2712,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_schema_rows_proto_msgTypes[28]
+	mi := &file_internal_index_schema_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2725,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OperationResult) GetStatus() Status {
@@ -2936,7 +2998,7 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x0elow_water_mark\x18\x04 \x01(\x04R\flowWaterMark\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1f\n" +
 	"\vclaim_count\x18\x06 \x01(\x04R\n" +
-	"claimCount\"\xc3\x02\n" +
+	"claimCount\"\x83\x03\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11reserved_sequence\x18\x02 \x01(\x04R\x10reservedSequence\x12\x1f\n" +
@@ -2945,7 +3007,11 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\x16first_refusal_sequence\x18\x04 \x01(\x04R\x14firstRefusalSequence\x125\n" +
 	"\x17reservation_end_time_ms\x18\x05 \x01(\x03R\x14reservationEndTimeMs\x12#\n" +
 	"\rsigning_times\x18\x06 \x03(\x06R\fsigningTimes\x12>\n" +
-	"\rlate_refusals\x18\a \x03(\v2\x19.smalti.index.LateRefusalR\flateRefusals\"u\n" +
+	"\rlate_refusals\x18\a \x03(\v2\x19.smalti.index.LateRefusalR\flateRefusals\x12>\n" +
+	"\rrecent_writes\x18\b \x03(\v2\x19.smalti.index.RecentWriteR\frecentWrites\"C\n" +
+	"\vRecentWrite\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\aR\asubject\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"u\n" +
 	"\rSignedRequest\x12*\n" +
 	"\x11signing_time_unix\x18\x01 \x01(\aR\x0fsigningTimeUnix\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x10R\adelayMs\x12\x1d\n" +
@@ -3024,7 +3090,7 @@ func file_internal_index_schema_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_schema_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_index_schema_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_index_schema_rows_proto_goTypes = []any{
 	(Status)(0),              // 0: smalti.index.Status
 	(Checksum_Algorithm)(0),  // 1: smalti.index.Checksum.Algorithm
@@ -3052,13 +3118,14 @@ var file_internal_index_schema_rows_proto_goTypes = []any{
 	(*Part)(nil),             // 23: smalti.index.Part
 	(*Lease)(nil),            // 24: smalti.index.Lease
 	(*Fence)(nil),            // 25: smalti.index.Fence
-	(*SignedRequest)(nil),    // 26: smalti.index.SignedRequest
-	(*LateRefusal)(nil),      // 27: smalti.index.LateRefusal
-	(*Attempt)(nil),          // 28: smalti.index.Attempt
-	(*RetryList)(nil),        // 29: smalti.index.RetryList
-	(*Result)(nil),           // 30: smalti.index.Result
-	(*OperationResult)(nil),  // 31: smalti.index.OperationResult
-	(*history.Position)(nil), // 32: smalti.history.Position
+	(*RecentWrite)(nil),      // 26: smalti.index.RecentWrite
+	(*SignedRequest)(nil),    // 27: smalti.index.SignedRequest
+	(*LateRefusal)(nil),      // 28: smalti.index.LateRefusal
+	(*Attempt)(nil),          // 29: smalti.index.Attempt
+	(*RetryList)(nil),        // 30: smalti.index.RetryList
+	(*Result)(nil),           // 31: smalti.index.Result
+	(*OperationResult)(nil),  // 32: smalti.index.OperationResult
+	(*history.Position)(nil), // 33: smalti.history.Position
 }
 var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	5,  // 0: smalti.index.State.nodes:type_name -> smalti.index.NodeReport
@@ -3085,19 +3152,20 @@ var file_internal_index_schema_rows_proto_depIdxs = []int32{
 	17, // 21: smalti.index.ResumableTarget.metadata:type_name -> smalti.index.Metadata
 	16, // 22: smalti.index.Content.checksum:type_name -> smalti.index.Checksum
 	22, // 23: smalti.index.Part.content:type_name -> smalti.index.Content
-	27, // 24: smalti.index.Fence.late_refusals:type_name -> smalti.index.LateRefusal
-	26, // 25: smalti.index.LateRefusal.request:type_name -> smalti.index.SignedRequest
-	28, // 26: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
-	0,  // 27: smalti.index.Result.status:type_name -> smalti.index.Status
-	32, // 28: smalti.index.Result.position:type_name -> smalti.history.Position
-	31, // 29: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
-	0,  // 30: smalti.index.OperationResult.status:type_name -> smalti.index.Status
-	18, // 31: smalti.index.OperationResult.object:type_name -> smalti.index.Object
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 24: smalti.index.Fence.late_refusals:type_name -> smalti.index.LateRefusal
+	26, // 25: smalti.index.Fence.recent_writes:type_name -> smalti.index.RecentWrite
+	27, // 26: smalti.index.LateRefusal.request:type_name -> smalti.index.SignedRequest
+	29, // 27: smalti.index.RetryList.attempts:type_name -> smalti.index.Attempt
+	0,  // 28: smalti.index.Result.status:type_name -> smalti.index.Status
+	33, // 29: smalti.index.Result.position:type_name -> smalti.history.Position
+	32, // 30: smalti.index.Result.operations:type_name -> smalti.index.OperationResult
+	0,  // 31: smalti.index.OperationResult.status:type_name -> smalti.index.Status
+	18, // 32: smalti.index.OperationResult.object:type_name -> smalti.index.Object
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_schema_rows_proto_init() }
@@ -3113,7 +3181,7 @@ func file_internal_index_schema_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_schema_rows_proto_rawDesc), len(file_internal_index_schema_rows_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
