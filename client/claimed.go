@@ -58,9 +58,9 @@ func (u *ClaimingUploader) RunLimited(ctx context.Context, write func() error) e
 	return u.limiter.run(ctx, timeouts.Request, write)
 }
 
-// RunLimitedDelete is RunLimited for a call that waits only for the owner.
-func (u *ClaimingUploader) RunLimitedDelete(ctx context.Context, write func() error) error {
-	return u.deleteLimiter.run(ctx, timeouts.Request, write)
+// RunLimitedDelete is RunLimited for a call that waits only for the owner, and counts as keyCount calls.
+func (u *ClaimingUploader) RunLimitedDelete(ctx context.Context, keyCount int, write func() error) error {
+	return u.deleteLimiter.runUntilStalled(ctx, timeouts.Request, max(keyCount, 1), write, nil)
 }
 
 func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) error {

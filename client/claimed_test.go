@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -42,5 +45,34 @@ func TestPrefetchedIDIsNeitherUsedNorReleasedBeforeItsClaimEnds(t *testing.T) {
 		_, err = ids.assignAhead(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, []fileid.ID{{Volume: 2}}, ids.taken)
+	})
+}
+
+func TestLimitOfDeletesCountsTheirKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestTime, duration = 50 * time.Millisecond, 30 * time.Second
+		var (
+			uploader     = new(Client).NewClaimingUploader(nil)
+			server       = queueingServer{serviceTime: requestTime}
+			callers      sync.WaitGroup
+			successCount atomic.Int64
+		)
+		endTime := time.Now().Add(duration)
+		for range 100 {
+			callers.Go(func() {
+				for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
+					err := uploader.RunLimitedDelete(t.Context(), 1000, func() error { return server.call(t.Context()) })
+					if err == nil {
+						successCount.Add(1)
+					}
+					if time.Until(endTime) < duration/2 {
+						assert.Less(t, time.Since(startTime), 2*time.Second, "error %v", err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		require.GreaterOrEqual(t, successCount.Load(), int64(duration/requestTime))
+		require.Zero(t, uploader.deleteLimiter.runningCount.Load())
 	})
 }

@@ -155,7 +155,7 @@ func (c *Client) limitRead(ctx context.Context, scope callScope, attempt func() 
 		return deferIfRefused(c.runLimited(ctx, &c.failingGetLimiter, failingQueueTimeout, attempt))
 	}
 	return c.requeueWhileCongested(timeout, func() error {
-		return c.getLimiter.runUntilStalled(ctx, timeout, attempt, func() bool {
+		return c.getLimiter.runUntilStalled(ctx, timeout, 1, attempt, func() bool {
 			if c.pool.GetLink().IsCongested() {
 				return false
 			}

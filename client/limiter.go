@@ -43,7 +43,8 @@ var errOverloaded = errors.New("overloaded: the cluster is too slow for the call
 //
 // While calls time out in the queue and the servers are saturated, the limit is halved. Callers then
 // retry until their own timeouts, and the longer a call takes, the more often its caller has left.
-// The zero value is ready to use.
+//
+// A call with a weight counts as that many calls, and starts whenever one call could. The zero value is ready to use.
 type limiter struct {
 	// competitor, if set, limits another kind of call to the same servers.
 	competitor  *limiter
@@ -69,22 +70,23 @@ type limiter struct {
 
 type waiter struct {
 	deadline time.Time // Zero if the caller has none.
+	weight   int
 	// admission gets true if the call may start.
 	admission chan bool
 }
 
 // run calls attempt once the limit allows, unless it could then not finish before ctx ends.
 func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func() error) error {
-	return l.runUntilStalled(ctx, timeout, attempt, nil)
+	return l.runUntilStalled(ctx, timeout, 1, attempt, nil)
 }
 
-// runUntilStalled is run, except that a stalled attempt stops counting if reportStall, unless nil, returns true.
-func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, attempt func() error, reportStall func() bool) error {
+// runUntilStalled is run for a call with weight. A stalled attempt stops counting if reportStall, unless nil, returns true.
+func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, weight int, attempt func() error, reportStall func() bool) error {
 	defer l.callerCount.Add(-1)
 	if l.callerCount.Add(1) > maxCallerCount {
 		return errRefused
 	}
-	if !l.acquire(ctx, timeout) {
+	if !l.acquire(ctx, timeout, weight) {
 		if ctx.Err() != nil {
 			return rpc.Errorf(rpc.Overloaded, "%w: %w", errOverloaded, ctx.Err())
 		}
@@ -97,7 +99,7 @@ func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, at
 			defer l.mutex.Unlock()
 			if !isReleased && l.meanLatency < maxUnloadedLatency && reportStall() {
 				isReleased = true
-				l.release()
+				l.release(weight)
 			}
 		}).Stop()
 	}
@@ -105,18 +107,18 @@ func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, at
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil || errors.Is(err, context.DeadlineExceeded) {
-		l.observe(startTime, err == nil)
+		l.observe(startTime, weight, err == nil)
 	}
 	if !isReleased {
 		isReleased = true
-		l.release()
+		l.release(weight)
 	}
 	return err
 }
 
 var errRefused = rpc.Errorf(rpc.Overloaded, "%w", errOverloaded)
 
-func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
+func (l *limiter) acquire(ctx context.Context, timeout time.Duration, weight int) bool {
 	deadline, _ := ctx.Deadline()
 	l.mutex.Lock()
 	if l.periodStart.IsZero() {
@@ -124,9 +126,9 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	}
 	if l.waiters.Len() == 0 && l.hasRoom() {
 		defer l.mutex.Unlock()
-		return l.admit(deadline)
+		return l.admit(deadline, weight)
 	}
-	queued := &waiter{deadline: deadline, admission: make(chan bool, 1)}
+	queued := &waiter{deadline: deadline, weight: weight, admission: make(chan bool, 1)}
 	element := l.waiters.PushBack(queued)
 	l.mutex.Unlock()
 
@@ -144,7 +146,7 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	}
 	l.waiters.Remove(element)
 	if len(queued.admission) > 0 && <-queued.admission {
-		l.release()
+		l.release(weight)
 	}
 	return false
 }
@@ -156,24 +158,24 @@ func (l *limiter) isCongested() bool { return time.Until(l.congestedUntil) > 0 }
 func (l *limiter) hasRoom() bool { return int(l.runningCount.Load()) < l.getLimit() }
 
 // admit always starts a few calls, so that the latency estimate can recover.
-func (l *limiter) admit(deadline time.Time) bool {
+func (l *limiter) admit(deadline time.Time, weight int) bool {
 	// The cap keeps the slow calls of a transient stall from refusing the calls after it.
 	neededTime := min(l.meanLatency, targetLatency) * 3 / 2
 	if l.runningCount.Load() >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
 		return false
 	}
-	l.runningCount.Add(1)
+	l.runningCount.Add(int32(weight))
 	return true
 }
 
-func (l *limiter) release() {
-	for l.runningCount.Add(-1); l.waiters.Len() > 0 && l.hasRoom(); {
+func (l *limiter) release(weight int) {
+	for l.runningCount.Add(-int32(weight)); l.waiters.Len() > 0 && l.hasRoom(); {
 		element := l.waiters.Front()
 		if l.isCongested() {
 			element = l.waiters.Back()
 		}
 		next := l.waiters.Remove(element).(*waiter)
-		next.admission <- l.admit(next.deadline)
+		next.admission <- l.admit(next.deadline, next.weight)
 	}
 }
 
@@ -192,7 +194,7 @@ func (l *limiter) getLimit() int {
 	return min(extraCount+count, maxConcurrency)
 }
 
-func (l *limiter) observe(startTime time.Time, hasSucceeded bool) {
+func (l *limiter) observe(startTime time.Time, weight int, hasSucceeded bool) {
 	now := time.Now()
 	l.meanLatency += (now.Sub(startTime) - l.meanLatency) / 64
 	if elapsed := now.Sub(l.periodStart); elapsed >= targetLatency {
@@ -202,7 +204,7 @@ func (l *limiter) observe(startTime time.Time, hasSucceeded bool) {
 		l.updateSaturation(count)
 	}
 	if hasSucceeded {
-		l.successCount++
+		l.successCount += weight
 	}
 }
 

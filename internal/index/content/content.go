@@ -70,9 +70,9 @@ func (s *Store) RunLimited(ctx context.Context, write func() error) error {
 	return s.uploader.RunLimited(ctx, write)
 }
 
-// RunLimitedDelete is RunLimited for a write that saves no file. It has a limit of its own.
-func (s *Store) RunLimitedDelete(ctx context.Context, write func() error) error {
-	return s.uploader.RunLimitedDelete(ctx, write)
+// RunLimitedDelete is RunLimited for a write that deletes keyCount keys. It has a limit of its own.
+func (s *Store) RunLimitedDelete(ctx context.Context, keyCount int, write func() error) error {
+	return s.uploader.RunLimitedDelete(ctx, keyCount, write)
 }
 
 // ReleaseFile makes file garbage, unless an operation names it first.

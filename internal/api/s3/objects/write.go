@@ -168,7 +168,10 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 		if err := s.recordEvents(ctx, events...); err != nil {
 			return err
 		}
-		return runLimited(ctx, s.store.config.Files.RunLimitedDelete, func() (err error) {
+		limit := func(ctx context.Context, write func() error) error {
+			return s.store.config.Files.RunLimitedDelete(ctx, len(pending), write)
+		}
+		return runLimited(ctx, limit, func() (err error) {
 			pending, err = s.applyDeletions(ctx, bucket.Id, pending)
 			return err
 		})
