@@ -7,7 +7,7 @@
 **Cause.** The index applied a batch at most once, but at any time within its lease. A gateway also served a request for up to its stall timeout after the client had closed the connection.
 
 **Fix.** A gateway sends no write to the index once its client has closed the connection. From cluster version 5 on, each write names the last sequence of the index that the gateway had received before that check.
-Each name hashes to one of 65,536 fences, which also outlast a delete. The index refuses a write if another has passed its fence since that sequence, and the gateway repeats it while its client is still connected.
+Each name hashes to one of 65,536 fences, which also outlast a delete. The index refuses a write if another of that name, or of [five other names](bulk-deletes-collapse-index.md), has passed its fence since that sequence, and the gateway repeats it while its client is still connected.
 So a write that its caller has given up never follows one that began afterwards. Parts, buckets and access keys have fences too.
 The oldest write that is refused twice reserves the fence, so faster gateways cannot starve it. That lasts 128 commands and twice as many as the write has waited, but at most 2 s of log time.
 Meanwhile the index refuses the batches of gateways of 0.4.0 that would move that fence, and those repeat them after 20 ms.

@@ -77,15 +77,19 @@ type Client struct {
 	// Queries can work while operations do not.
 	queryGuard, operationGuard stallGuard
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// queue is ordered by request.callNumber.
 	queue     []*request
 	queueSize int
+	callCount uint64
 	releases  []release
 	// releaseLowWaterMark is above the number of every batch that has carried a request.
 	releaseLowWaterMark uint64
 	// hasDroppedReleases makes the sender replace its lease, whose expiry then frees those claims.
 	hasDroppedReleases bool
 	isStopped          bool
+	// requestLimit bounds the requests of the next batch.
+	requestLimit int
 	// sequence is the highest Result.Sequence under the current lease.
 	sequence uint64
 	// lastError is that of the last command, and explains timeouts.
@@ -97,6 +101,8 @@ type request struct {
 	ctx       context.Context
 	operation *schema.Operation
 	size      int
+	// callNumber is the same for the requests of one call, and higher for each later call.
+	callNumber uint64
 	// These are as in schema.WriteGuard. guardID is 0 if the operation has no fence.
 	guardID, firstRefusalSequence uint64
 	// origin is nil without a fence, and for a local caller.
@@ -121,7 +127,7 @@ type release struct {
 
 // New returns a client. Operations wait until Run has opened a lease. Queries need none.
 func New(transport Transport) *Client {
-	c := &Client{transport: &witnessTransport{transport: transport}, hasWork: async.NewSignal()}
+	c := &Client{transport: &witnessTransport{transport: transport}, hasWork: async.NewSignal(), requestLimit: maxRequestCount}
 	c.lookups.MaxInFlight, c.lookups.Process = maxInFlightCount, c.sendLookups
 	return c
 }
@@ -237,6 +243,10 @@ func (c *Client) enqueueRequests(requests []*request) error {
 	}
 	if c.queueSize+size > maxQueueSize {
 		return rpc.Errorf(rpc.Overloaded, "the queue of index operations would have %d bytes, above the limit of %d", c.queueSize+size, maxQueueSize)
+	}
+	c.callCount++
+	for _, request := range requests {
+		request.callNumber = c.callCount
 	}
 	c.queue, c.queueSize = append(c.queue, requests...), c.queueSize+size
 	c.hasWork.Notify()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -19,7 +20,10 @@ var ErrNoIndex = indexrpc.ErrNoIndex
 
 // Connect returns a client of the index nodes that the metadata nodes list. It shares their credentials.
 func Connect(metadata *rpc.Group) *Client {
-	return New(&discoveringTransport{metadata: metadata, nodes: GroupTransport{rpc.NewGroup(metadata.Pool(), nil)}})
+	return New(&discoveringTransport{
+		metadata: metadata, nodes: GroupTransport{rpc.NewGroup(metadata.Pool(), nil)},
+		commandHedger: rpc.Hedger{OverloadDelay: timeouts.Request},
+	})
 }
 
 // ListAddresses returns the addresses of the index nodes, or fails with ErrNoIndex.
@@ -36,13 +40,15 @@ type discoveringTransport struct {
 	// listingCount rotates the listings over the nodes.
 	listingCount  atomic.Uint64
 	listingHedger rpc.Hedger
+	// commandHedger has an OverloadDelay, because every index node must process each copy of a command.
+	commandHedger rpc.Hedger
 }
 
 func (t *discoveringTransport) SubmitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
 	if err := t.ensureAddresses(ctx); err != nil {
 		return nil, err
 	}
-	return t.nodes.SubmitCommand(ctx, command)
+	return indexrpc.Submit.CallHedged(ctx, &t.commandHedger, t.nodes.Group.Clients(), command)
 }
 
 func (t *discoveringTransport) RunQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {

@@ -1,6 +1,7 @@
 package indexclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -80,7 +81,7 @@ func (c *Client) prepareRequest(r *request) bool {
 	return true
 }
 
-// completeRequests delivers the results of a batch, and queues its overtaken operations again, ahead of all others.
+// completeRequests delivers the results of a batch, and queues its overtaken operations again.
 func (c *Client) completeRequests(requests []*request, result *schema.Result) {
 	var overtaken []*request
 	for index, r := range requests {
@@ -95,7 +96,10 @@ func (c *Client) completeRequests(requests []*request, result *schema.Result) {
 	c.requeueRequests(overtaken)
 }
 
-// requeueRequests puts requests ahead of all others.
+func compareCallNumbers(a, b *request) int { return cmp.Compare(a.callNumber, b.callNumber) }
+
+// requeueRequests returns requests, which are ordered like the queue, to their positions in it. If each went to
+// the front, later ones could delay it until it needed another probe, again and again.
 func (c *Client) requeueRequests(requests []*request) {
 	if len(requests) == 0 {
 		return
@@ -111,7 +115,10 @@ func (c *Client) requeueRequests(requests []*request) {
 	for _, r := range requests {
 		c.queueSize += r.size + requestOverhead
 	}
-	c.queue = slices.Concat(requests, c.queue)
+	start, _ := slices.BinarySearchFunc(c.queue, requests[0], compareCallNumbers)
+	end, _ := slices.BinarySearchFunc(c.queue, requests[len(requests)-1], compareCallNumbers)
+	c.queue = slices.Insert(c.queue, end, requests...)
+	slices.SortFunc(c.queue[start:end+len(requests)], compareCallNumbers)
 	c.hasWork.Notify()
 }
 

@@ -13,6 +13,9 @@ import (
 // maxTransactionBytes bounds the commands of one transaction: about 2,000 names.
 const maxTransactionBytes = 256 << 10
 
+// minCheckedOperationCount is the size from which a batch's prefetch costs much more than names.IsRepeatedBatch.
+const minCheckedOperationCount = 32
+
 // runApplier applies the journal to the store, until ctx ends or the store fails.
 func (r *replica) runApplier(ctx context.Context) error {
 	var cursor journal.Cursor
@@ -43,6 +46,17 @@ func (r *replica) runApplier(ctx context.Context) error {
 	return nil
 }
 
+// appendPrefetchKeys omits a large batch that is a repetition. An overload causes those, so they must not add to it.
+func appendPrefetchKeys(keys [][]byte, rows *pebblestore.Store, command *schema.Command) ([][]byte, error) {
+	if batch := command.GetBatch(); len(batch.GetOperations()) >= minCheckedOperationCount {
+		isRepeated, err := pebblestore.Read(rows, func(reader names.Reader) (bool, error) { return names.IsRepeatedBatch(reader, batch) })
+		if isRepeated || err != nil {
+			return keys, err
+		}
+	}
+	return names.AppendReadKeys(keys, command), nil
+}
+
 func applyRecords(ctx context.Context, rows *pebblestore.Store, digests *digestSamples, records []journal.Record) (_ []*schema.Result, err error) {
 	commands, results := make([]*schema.Command, len(records)), make([]*schema.Result, len(records))
 	var readKeys [][]byte
@@ -50,7 +64,9 @@ func applyRecords(ctx context.Context, rows *pebblestore.Store, digests *digestS
 		if commands[index], err = names.DecodeCommand(record.Command); err != nil {
 			return nil, fmt.Errorf("decode index command %d: %w", record.Sequence, err)
 		}
-		readKeys = names.AppendReadKeys(readKeys, commands[index])
+		if readKeys, err = appendPrefetchKeys(readKeys, rows, commands[index]); err != nil {
+			return nil, err
+		}
 	}
 	return results, rows.Update(ctx, readKeys, func(store names.Store) (err error) {
 		for index, record := range records {

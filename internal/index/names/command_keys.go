@@ -47,6 +47,14 @@ func AppendReadKeys(keys [][]byte, command *schema.Command) [][]byte {
 	return set.keys
 }
 
+// IsRepeatedBatch reports whether Apply would execute no operation of batch, because it has seen that or a later batch.
+func IsRepeatedBatch(getter Getter, batch *schema.Batch) (bool, error) {
+	v, result := newView(getter), new(schema.Result)
+	lease := v.readLease(batch.LeaseId)
+	isStale := lease != nil && batch.Number < lease.LowWaterMark
+	return getResult(&v, isStale || v.readRow(makeResultKey(batch.LeaseId, batch.Number), result) && result.Status == schema.Status_OK)
+}
+
 // readSet collects keys. It omits consecutive repetitions of a bucket, an access key and a row of owned keys.
 type readSet struct {
 	keys            [][]byte
