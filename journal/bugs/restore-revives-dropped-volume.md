@@ -15,7 +15,8 @@ A declaration of loss between two backups keeps the log continuous: it removes n
 
 After a rebuild or a rollback, a drop looks the same whether the files were deleted before it or lost by it, and a lost volume or index takes its last deletes with it.
 So `restore` refuses every backup that could not read some deletes, before it changes anything. It prints the number of missing files and the time since which `--exclude` must list the deletes. `--accept-lost-deletes` is the waiver.
+A manifest of release 0.4.0 has missing files but no such time. A model tester's restore printed its start instead, and served 5 deleted files; the next backup copied that time. The time is now 1970, which asks for all deletes.
 
-**Test.** `TestRestoreOmitsADeletedFileOfALostVolume`, `TestDropAcrossADeclarationDeletesOnlyTheFilesOfAnUnwaivedVolume`, `TestDropAcrossADivergenceProvesNoDelete`, `TestDropAfterAnIncompleteBackupIsADeleteIfThatHasReadEveryVolume`, `TestDropProvesNoDeleteIfNoBackupHasReadTheVolumeSinceARebuild`, `TestDropProvesNoDeleteIfTheHistoryDivergesDuringTheBackup`, `TestBackupKeepsTheFilesOfAVolumeThatIsWaivedAfterARebuild`, and those of `internal/backup/capture/drops_test.go`.
+**Test.** `TestRestoreOmitsADeletedFileOfALostVolume`, `TestDropAcrossADeclarationDeletesOnlyTheFilesOfAnUnwaivedVolume`, `TestDropAcrossADivergenceProvesNoDelete`, `TestDropAfterAnIncompleteBackupIsADeleteIfThatHasReadEveryVolume`, `TestDropProvesNoDeleteIfNoBackupHasReadTheVolumeSinceARebuild`, `TestDropProvesNoDeleteIfTheHistoryDivergesDuringTheBackup`, `TestBackupKeepsTheFilesOfAVolumeThatIsWaivedAfterARebuild`, `TestDeletesTimeIsUnknownForMissingFilesWithoutOutdatedSinceMs`, and those of `internal/backup/capture/drops_test.go`.
 
 **Cost.** A bitmap in each record with missing files. A script that restores such a backup needs the new flag. Not measured.

@@ -147,6 +147,9 @@ func (m *Manifest) GetStartTime() time.Time { return time.UnixMilli(m.GetStartTi
 
 // GetDeletesTime returns a time before which the backup has every delete.
 func (m *Manifest) GetDeletesTime() time.Time {
+	if m.GetOutdatedSinceMs() == 0 && m.MayLackDeletes() {
+		return time.UnixMilli(1).UTC() // The time of the loss is unknown.
+	}
 	return time.UnixMilli(cmp.Or(m.GetOutdatedSinceMs(), m.GetStartTimeMs())).UTC()
 }
 

@@ -207,3 +207,12 @@ func FuzzVolume(f *testing.F) {
 		}
 	})
 }
+
+func TestDeletesTimeIsUnknownForMissingFilesWithoutOutdatedSinceMs(t *testing.T) {
+	manifest := &Manifest{StartTimeMs: 9000, Volumes: []*VolumeSummary{{Volume: 1}}}
+	require.EqualValues(t, 9000, manifest.GetDeletesTime().UnixMilli())
+	manifest.Volumes[0].MissingCount = 1
+	require.EqualValues(t, 1, manifest.GetDeletesTime().UnixMilli(), "a manifest of release 0.4.0")
+	manifest.OutdatedSinceMs = 5000
+	require.EqualValues(t, 5000, manifest.GetDeletesTime().UnixMilli())
+}

@@ -126,7 +126,7 @@ func findSpelling(line string, id fileid.ID) string {
 func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Source, cluster *client.Client, excludedIDs []fileid.ID) error {
 	loss := fmt.Sprintf("backup %d began at %s: later uploads may be lost, and files that were deleted later return unless --exclude lists them",
 		source.Manifest.Generation, source.Manifest.GetStartTime().Format(time.RFC3339))
-	if source.Manifest.OutdatedSinceMs != 0 {
+	if source.Manifest.MayLackDeletes() {
 		loss += fmt.Sprintf("; some volumes or S3 names were unavailable or lost, so list all deletes since %s", source.Manifest.GetDeletesTime().Format(time.RFC3339))
 	}
 	if missingCount := source.Manifest.CountMissingFiles(); missingCount > 0 {
