@@ -177,8 +177,11 @@ func (s *source) recordAttempt(id fileid.ID) {
 	}
 }
 
-// describeFirstAttempt requires recordAttempt.
+// describeFirstAttempt returns the zero value without recordAttempt.
 func (s *source) describeFirstAttempt() protocol.FirstAttempt {
+	if s.firstAttemptTime.IsZero() {
+		return protocol.FirstAttempt{}
+	}
 	return protocol.FirstAttempt{StartUnix: s.firstAttemptTime.Unix(), AgeSeconds: int64(time.Since(s.firstAttemptTime) / time.Second)}
 }
 

@@ -262,7 +262,10 @@ func isRefusalPartial(err error, body *source, token string) bool {
 
 // put offers the content to each replica at most once.
 func (c *Client) put(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
-	body.recordAttempt(to.id)
+	// An index node orders histories by the times of their archive files, so those must not depend on the uploader's clock.
+	if c.class.collection != protocol.IndexCollection {
+		body.recordAttempt(to.id)
+	}
 	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}

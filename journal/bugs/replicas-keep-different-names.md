@@ -23,8 +23,11 @@ But the retry got 503 instead of 201 when the third replica was down, or had a t
 **Fix.** Every request of one `Upload` or `Put` [states the start of the first attempt](../../docs/formats/wire.md#the-time-of-an-upload), and the coordinator stores that.
 Sending it as `ts` was rejected, since a client with a wrong clock would then give its files any past time. A coordinator cannot tell a slow clock from a late request, so it accepts up to a minute of both.
 
+A model tester of the backup noticed that this gave the files of the index's archive the times of the index nodes. With a slow clock, a newer history could then seem older than an outdated index's own, which would serve.
+Those uploads therefore state no first attempt. No other decision of the cluster reads a file's time.
+
 **Not fixed.** Separate calls for one id, such as the retries of an HTTP caller, are separate uploads with their own times. So are the attempts of a client whose clock is outside those bounds, and one that a server receives over a minute late.
 
-**Tests.** `TestRetriedUploadHasOneTimeOnAllReplicas`, `TestFirstAttemptIsUsedOnlyIfTheCallerClockIsPlausible`.
+**Tests.** `TestRetriedUploadHasOneTimeOnAllReplicas`, `TestFirstAttemptIsUsedOnlyIfTheCallerClockIsPlausible`, `TestArchiveFileHasTheTimeOfAVolumeServer`.
 
 **Cost.** About 8 bytes in a request, or 36 over HTTP. The time of a file is as wrong as the clock of its Go client or gateway, within those bounds.

@@ -51,3 +51,30 @@ func TestRetriedUploadHasOneTimeOnAllReplicas(t *testing.T) {
 		})
 	}
 }
+
+// An index node compares the times of two histories, so they must not depend on the clock of the archiving node.
+// To a server, a request that is delayed by partitionDuration equals one whose caller's clock is as slow.
+func TestArchiveFileHasTheTimeOfAVolumeServer(t *testing.T) {
+	const partitionDuration = 5 * time.Second
+	for _, size := range []int{100, protocol.MaxInlineSize + 1} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				host := c.network.listen(c.newAddress())
+				defer host.Close()
+				store, err := client.New(client.Config{Addresses: c.metadataAddresses, LocalAddress: host.Endpoint, RetryTimeout: time.Minute})
+				require.NoError(c.t, err)
+				defer store.Close()
+				archiveClient := store.WithCollection(protocol.IndexCollection)
+				assignment, err := archiveClient.Assign(c.t.Context())
+				require.NoError(c.t, err)
+
+				c.network.cut(host, servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+				time.AfterFunc(partitionDuration, c.network.restoreLinks)
+				earliestArrival := time.Now().Add(partitionDuration)
+				saved, err := archiveClient.Put(c.t.Context(), assignment, bytes.NewReader(make([]byte, size)), client.Attributes{})
+				require.NoError(c.t, err)
+				require.GreaterOrEqual(c.t, saved.ModifiedAt.Unix(), earliestArrival.Unix())
+			})
+		})
+	}
+}
