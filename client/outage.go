@@ -88,6 +88,8 @@ type outageGuard struct {
 	isDisconnected func(context.Context) bool
 	// budgets has the memory that the callers of each kind hold while they wait, or nil.
 	budgets [callKindCount]*bufferpool.Budget
+	// isLowOnConnections is nil without WatchConnections.
+	isLowOnConnections func() bool
 }
 
 // ServeRemoteCallers is for the packages of this module, and must precede all calls. It lets the circuit
@@ -100,6 +102,16 @@ func (c *Client) ServeRemoteCallers(isDisconnected func(context.Context) bool) {
 // for a failing dependency while the budget of their callers has used bufferpool.ShareFailing.
 func (c *Client) WatchMemory(reads, uploads *bufferpool.Budget) {
 	c.outages.budgets = [callKindCount]*bufferpool.Budget{callRead: reads, callUpload: uploads, callStream: uploads}
+}
+
+// WatchConnections is for the packages of this module, and follows ServeRemoteCallers. While isLowOnConnections returns true,
+// a delete is retried only for timeouts.Promised. No memory budget bounds the deletes that wait, and each holds its caller's connection.
+func (c *Client) WatchConnections(isLowOnConnections func() bool) {
+	c.outages.isLowOnConnections = isLowOnConnections
+}
+
+func (g *outageGuard) mustFreeConnection(kind callKind) bool {
+	return kind == callDelete && g.isLowOnConnections != nil && g.isLowOnConnections()
 }
 
 func (g *outageGuard) isLowOnMemory(kind callKind) bool {
@@ -235,7 +247,7 @@ func (c *guardedCall) shouldEndRetries(ctx context.Context, lastErr error) bool 
 	if c.guard == nil || time.Since(c.startTime) < timeouts.Promised {
 		return false
 	}
-	if c.hasShortRetries || c.guard.isDisconnected(ctx) {
+	if c.hasShortRetries || c.guard.isDisconnected(ctx) || c.guard.mustFreeConnection(c.scope.kind) {
 		return true
 	}
 	if errors.Is(lastErr, errDeferred) {

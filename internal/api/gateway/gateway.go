@@ -95,6 +95,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		deleteLimiter: environment.Admission.NewGatewayDeleteLimiter(admission.GatewayDeleteLimit, environment.Metrics),
 	}
 	store.WatchMemory(s.readBuffers, s.uploader.buffers)
+	store.WatchConnections(environment.Admission.IsLowOnConnections)
 	s.links = clientlinks.Reporter{
 		Metadata: store.MetadataNodes(), Address: config.Address, Zone: environment.Zone, IsGateway: true,
 		DescribeAuditProblem: environment.Audit.DescribeProblem,

@@ -111,11 +111,16 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 // WatchReadMemory makes IsLowOnResources consider the budget of downloads.
 func (c *Controller) WatchReadMemory(budget *bufferpool.Budget) { c.readMemory.Store(budget) }
 
+// IsLowOnConnections reports whether over half of Config.MaxConnections are open.
+func (c *Controller) IsLowOnConnections() bool {
+	return 2*c.connectionCount.Load() > c.maxConnectionCount
+}
+
 // IsLowOnResources reports whether stalled downloads may soon cause the refusal of other requests.
 func (c *Controller) IsLowOnResources() bool {
 	const lowMemoryShare = 70 // Optional buffers alone reach ShareOptional, and refusals begin at ShareStream.
 	budget := c.readMemory.Load()
-	return 2*c.connectionCount.Load() > c.maxConnectionCount || budget != nil && !budget.HasRoom(lowMemoryShare)
+	return c.IsLowOnConnections() || budget != nil && !budget.HasRoom(lowMemoryShare)
 }
 
 // takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes
