@@ -199,6 +199,51 @@ func (x *DisplacedCopyOffer) GetIsCommitted() bool {
 	return false
 }
 
+type UnrepairedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bitmap, as in GetFileStatesResponse.
+	Keys          []uint64 `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnrepairedKeys) Reset() {
+	*x = UnrepairedKeys{}
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrepairedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrepairedKeys) ProtoMessage() {}
+
+func (x *UnrepairedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrepairedKeys.ProtoReflect.Descriptor instead.
+func (*UnrepairedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnrepairedKeys) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ListRemainingContentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects all disks of the server.
@@ -209,7 +254,7 @@ type ListRemainingContentRequest struct {
 
 func (x *ListRemainingContentRequest) Reset() {
 	*x = ListRemainingContentRequest{}
-	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +266,7 @@ func (x *ListRemainingContentRequest) String() string {
 func (*ListRemainingContentRequest) ProtoMessage() {}
 
 func (x *ListRemainingContentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +279,7 @@ func (x *ListRemainingContentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRemainingContentRequest.ProtoReflect.Descriptor instead.
 func (*ListRemainingContentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRemainingContentRequest) GetDisk() uint64 {
@@ -258,7 +303,7 @@ type RemainingContent struct {
 
 func (x *RemainingContent) Reset() {
 	*x = RemainingContent{}
-	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +315,7 @@ func (x *RemainingContent) String() string {
 func (*RemainingContent) ProtoMessage() {}
 
 func (x *RemainingContent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_retired_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +328,7 @@ func (x *RemainingContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingContent.ProtoReflect.Descriptor instead.
 func (*RemainingContent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_retired_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemainingContent) GetPending() []string {
@@ -322,7 +367,9 @@ const file_internal_cluster_protocol_retired_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
-	"\fis_committed\x18\x05 \x01(\bR\visCommitted\"1\n" +
+	"\fis_committed\x18\x05 \x01(\bR\visCommitted\"$\n" +
+	"\x0eUnrepairedKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\"1\n" +
 	"\x1bListRemainingContentRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\"e\n" +
 	"\x10RemainingContent\x12\x18\n" +
@@ -342,13 +389,14 @@ func file_internal_cluster_protocol_retired_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_retired_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_retired_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_protocol_retired_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_protocol_retired_proto_goTypes = []any{
 	(*VolumeReplica)(nil),               // 0: smalti.protocol.VolumeReplica
 	(*VolumeReplicas)(nil),              // 1: smalti.protocol.VolumeReplicas
 	(*DisplacedCopyOffer)(nil),          // 2: smalti.protocol.DisplacedCopyOffer
-	(*ListRemainingContentRequest)(nil), // 3: smalti.protocol.ListRemainingContentRequest
-	(*RemainingContent)(nil),            // 4: smalti.protocol.RemainingContent
+	(*UnrepairedKeys)(nil),              // 3: smalti.protocol.UnrepairedKeys
+	(*ListRemainingContentRequest)(nil), // 4: smalti.protocol.ListRemainingContentRequest
+	(*RemainingContent)(nil),            // 5: smalti.protocol.RemainingContent
 }
 var file_internal_cluster_protocol_retired_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.VolumeReplicas.replicas:type_name -> smalti.protocol.VolumeReplica
@@ -370,7 +418,7 @@ func file_internal_cluster_protocol_retired_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_retired_proto_rawDesc), len(file_internal_cluster_protocol_retired_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

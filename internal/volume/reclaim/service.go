@@ -53,7 +53,9 @@ func New(manager *replica.Manager, deletes *deletion.Service, shards *shards.Ser
 	shards.SetLedgers(s)
 	protocol.ReadDisplacedCopy.Handle(config.RPC, s.serveOfferedCopy)
 	protocol.ListRemainingContent.Handle(config.RPC, s.listRemainingContent)
+	protocol.ListUnrepairedKeys.Handle(config.RPC, s.listUnrepairedKeys)
 	manager.AddDiskWorker(s.runErasure)
+	manager.AddDiskWorker(s.runUnrepairedOffers)
 	manager.AddDiskWorker(s.runCatalogChecks)
 	manager.AddDiskWorker(s.runInspections)
 	return s

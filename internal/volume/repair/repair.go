@@ -55,7 +55,7 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	var group errgroup.Group
 	group.SetLimit(r.getRepairConcurrency())
 	var mutex sync.Mutex
-	var held []uint32
+	var held, failed []uint32
 	memory := semaphore.NewWeighted(storage.MaxAppendSize)
 	for index, record := range records {
 		key := keys[index]
@@ -71,6 +71,9 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 				if errors.Is(err, storage.ErrDeleted) || r.isDeletedNow(ctx, key) {
 					return nil
 				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				failed = append(failed, key)
 				return fmt.Errorf("repair key %d of volume %d: %w", key, r.VolumeID(), err)
 			}
 			r.MarkVerified(key)
@@ -81,6 +84,7 @@ func (r Repairer) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 		})
 	}
 	err = group.Wait()
+	r.RecordRepair(keys, failed)
 	return errors.Join(err, r.FinishRepair(ctx, held))
 }
 

@@ -43,6 +43,7 @@ type Replica struct {
 	status        reportedStatus
 	hasRepairHint atomic.Bool
 	missed        missedKeys
+	unrepaired    unrepairedKeys
 	unreported    []uint32 // Guarded by the mutex of Manager.reports.
 	comparisons   singleflight.Group
 

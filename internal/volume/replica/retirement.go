@@ -46,6 +46,14 @@ func (m *Manager) ListClosedStores(d *Disk) (stores map[uint32][]*storage.Replic
 	return stores, d.isUsable
 }
 
+// ListRetiredStores returns the stores of d that are retired and not erased yet.
+func (m *Manager) ListRetiredStores(d *Disk) []*storage.ReplicaStore {
+	stores := d.ListReplicas()
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.DeleteFunc(stores, func(store *storage.ReplicaStore) bool { return !d.isUsable || d.stores[store.ID()] != nil })
+}
+
 // RetireClosedStores returns the stores that are neither retired nor members of volume.
 func (m *Manager) RetireClosedStores(d *Disk, volume *protocol.Volume, stores []*storage.ReplicaStore) (remaining []*storage.ReplicaStore) {
 	m.mutex.Lock()
