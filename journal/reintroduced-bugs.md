@@ -189,7 +189,9 @@ and 1,000 seeds were too few for the single holder. Those two were then run by t
 
 - A rebuild with every disk may leave a moved volume incomplete, as in 3 of 600 seeds. It counts former replicas by their disks, and a disk can have had two. The operator may waive such volumes.
 - A file with competing contents may stay undecided after a rebuild in the round of its upload.
-- One seed in about 2,000 reported a stalled move only after 90 to 105 s. The cause is unknown, and the invariant is unchanged.
+- One seed in about 2,000 reported a stalled move only after 90 to 105 s. That seed was not examined. Two causes can give this result. Any copy to the
+  target restarts the 30 s, and the invariant then overlooked one that ended between two of its polls; it now counts that. And a metadata node measures
+  a stall from its own start, which `TestStalledMoveIsReportedByARestartedMetadataNode` shows as an expected failure.
 
 ## New bugs, fixed
 
