@@ -929,7 +929,9 @@ type DiskStatus struct {
 	// The content that may be saved files and that the metadata lacks, as after a recovery without this disk.
 	UnknownBytes uint64 `protobuf:"varint,14,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
 	// Absent until the disk has been inspected. From cluster version 4 on.
-	Reclaim       *ReclaimReport `protobuf:"bytes,90,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	Reclaim *ReclaimReport `protobuf:"bytes,90,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	// The space beyond free_bytes that a shard may use if it replaces another one of this disk. Only the scheduler reads it.
+	ReserveBytes  uint64 `protobuf:"varint,91,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,13 @@ func (x *DiskStatus) GetReclaim() *ReclaimReport {
 		return x.Reclaim
 	}
 	return nil
+}
+
+func (x *DiskStatus) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
 }
 
 // Volume is the ordered state of one volume, as its volume servers need it.
@@ -3609,7 +3618,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\ffenced_disks\x18\a \x03(\v2\x1b.smalti.protocol.FencedDiskR\vfencedDisks\x12\x12\n" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xe4\x03\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x89\x04\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -3624,7 +3633,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
 	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\x128\n" +
-	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\"\xea\b\n" +
+	"\areclaim\x18Z \x01(\v2\x1e.smalti.protocol.ReclaimReportR\areclaim\x12#\n" +
+	"\rreserve_bytes\x18[ \x01(\x04R\freserveBytes\"\xea\b\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +

@@ -307,6 +307,7 @@ func (d *directory) describeLocked() *protocol.DiskStatus {
 		return status
 	}
 	status.CapacityBytes, status.FreeBytes = uint64(d.space.CapacityBytes), uint64(d.space.FreeBytes)
+	status.ReserveBytes = uint64(d.space.ReserveBytes)
 	status.FileSystemDevice, status.FileSystemFreeBytes = d.openedMount.Device, uint64(d.space.FileSystemFreeBytes)
 	if status.Reason = d.guard.GetSlowReason(); status.Reason != "" {
 		status.Health = protocol.DiskHealth_DISK_HEALTH_SLOW

@@ -7,6 +7,11 @@ import "github.com/mosaic-lens/smalti/internal/base/vfs"
 // ReserveSpace counts byteCount as used, or fails with ErrNoSpace. It leaves the headroom free, as an upload does.
 func (d *Disk) ReserveSpace(byteCount int64) error { return d.space.reserve(byteCount, forUpload) }
 
+// ReserveReplacementSpace is ReserveSpace for a file that permits the removal of a larger one. It may use half of the headroom.
+func (d *Disk) ReserveReplacementSpace(byteCount int64) error {
+	return d.space.reserve(byteCount, forReserve)
+}
+
 // AdjustUsedSpace adds delta to the used bytes, whatever the capacity.
 func (d *Disk) AdjustUsedSpace(delta int64) { d.space.adjust(delta) }
 

@@ -23,6 +23,8 @@ type Space struct {
 	FreeBytes     int64
 	// FileSystemFreeBytes is FreeBytes without the disk's own limit. The disks on one file system share it.
 	FileSystemFreeBytes int64
+	// ReserveBytes is the space beyond FreeBytes that ReserveReplacementSpace can use.
+	ReserveBytes int64
 }
 
 // spaceClass says whether a write may use the headroom.
@@ -64,7 +66,9 @@ func (a *spaceAccount) measure(class spaceClass) (Space, error) {
 	system, err := a.fs.GetSpace(a.directory)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.computeSpaceLocked(system, class), err
+	space := a.computeSpaceLocked(system, class)
+	space.ReserveBytes = max(a.computeSpaceLocked(system, forReserve).FreeBytes-space.FreeBytes, 0)
+	return space, err
 }
 
 func (a *spaceAccount) computeSpaceLocked(system vfs.Space, class spaceClass) Space {

@@ -58,7 +58,7 @@ func (v *volumePlanner) placeStripeInOwnGroup() (*metadata.StripeChange, []*disk
 	group := v.Stripe.Group
 	change, disks := v.newStripeChange(group.Code), v.listMemberDisks(group.Members)
 	canTakeShard := func(d *disk) bool {
-		hasRoom := d.canTakeMove(change.ShardBytes) || d.encodingCount == 0 && d.freeBytes > d.pendingCopyBytes+change.ShardBytes
+		hasRoom := d.canTakeMove(change.ShardBytes) || d.encodingCount == 0 && d.freeBytes+v.getReserveBytes(d) > d.pendingCopyBytes+change.ShardBytes
 		return hasRoom && d.isAvailable() && !d.needsReplacement && v.admitsShardWrite(d)
 	}
 	if len(group.ListLearners()) > 0 || !allDisks(disks, canTakeShard) {
@@ -69,6 +69,16 @@ func (v *volumePlanner) placeStripeInOwnGroup() (*metadata.StripeChange, []*disk
 		change.Members = append(change.Members, d.overcommit(change.ShardBytes))
 	}
 	return change, disks
+}
+
+// getReserveBytes returns the space that d last reported beyond d.freeBytes, for a shard that replaces one of its own.
+func (p *Planner) getReserveBytes(d *disk) uint64 {
+	for _, status := range p.state.LastHeartbeat(d.server.ID).GetDisks() {
+		if status.Disk == d.ID {
+			return status.ReserveBytes
+		}
+	}
+	return 0
 }
 
 func (v *volumePlanner) newStripeChange(code codec.Code) *metadata.StripeChange {

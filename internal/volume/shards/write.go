@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/shardstore"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/erasure/image"
 	"github.com/mosaic-lens/smalti/internal/erasure/shard"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -56,7 +57,7 @@ func (s *Service) beginWrite(ctx context.Context, d *disk, id shard.ID, origin s
 	d.mutex.Unlock()
 	err := s.ledgers.AdmitItem(ctx, d.Disk, id.String(), erasedBefore)
 	if err == nil {
-		err = d.ReserveSpace(blockCount * shard.BlockSize)
+		err = d.reserveShardSpace(origin, blockCount*shard.BlockSize)
 	}
 	if err == nil {
 		if w.writer, err = d.store.CreateShard(id, origin, blockCount); err != nil {
@@ -69,6 +70,27 @@ func (s *Service) beginWrite(ctx context.Context, d *disk, id shard.ID, origin s
 		return nil, fmt.Errorf("create shard %s in %s: %w", id, d.Directory(), err)
 	}
 	return w, nil
+}
+
+// reserveShardSpace lets a shard use the headroom if the disk has one of an earlier stripe of its volume. Uploads
+// can take all other space, and only a new stripe frees that of deleted files.
+func (d *disk) reserveShardSpace(next shardstore.Origin, sizeBytes int64) error {
+	err := d.ReserveSpace(sizeBytes)
+	if errors.Is(err, storage.ErrNoSpace) && d.hasEarlierShard(next) {
+		return d.ReserveReplacementSpace(sizeBytes)
+	}
+	return err
+}
+
+func (d *disk) hasEarlierShard(next shardstore.Origin) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, stored := range d.shards {
+		if stored.origin != nil && stored.origin.volume == next.Volume && stored.origin.stripeNumber < next.StripeNumber {
+			return true
+		}
+	}
+	return false
 }
 
 // endWrite requires the mutex of w. It removes the file unless that is committed.
