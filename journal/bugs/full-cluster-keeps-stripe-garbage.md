@@ -15,5 +15,5 @@
 - **Cause.** Ids that are assigned already let a volume outgrow its reservation, so uploads can take the scheduler's whole headroom on a small disk. A shard could use only the space that an upload may use, so one such disk stopped every stripe of its groups.
   Seven reruns passed, in three of which a shard write was refused with under 300 KB free. With ids assigned ahead, the first run on real processes kept 201 of 240 deleted files and its 507. The failed runs left no logs, so only their symptom is known to be the same.
 - **Fix.** A shard may use half of the disk's own headroom if that disk has a shard of an earlier stripe of the volume. Heartbeats report that space as `reserve_bytes`, and the scheduler counts it for a replacement in the same group. An older server reports none.
-- **Test.** `TestStripeIsReclaimedAfterUploadsHaveFilledItsDisks`.
+- **Test.** `TestStripeIsReclaimedAfterUploadsHaveFilledItsDisks`. On real processes, all 240 files were then erased. Uploads still got 507 at that moment, with 33 MiB freed on seven disks.
 - **Cost.** A few bytes for each disk in a heartbeat. The archive of the name index shares that space until the old shard is erased. A shard that exceeds it, at most 128 MiB, still needs other free space.
