@@ -1,22 +1,21 @@
-# A restored index stopped with three intact nodes
+# A restored index stops with three intact nodes (open)
 
 **Found by** a model's reading of the separation of bootstraps, before a release had it.
 
-**Symptom.** Two nodes missed the start of a restore, and two of the other three lost their disks. The three intact nodes never served.
+**Symptom.** Two nodes miss the start of a restore, and two of the other three lose their disks. The three intact nodes never serve.
 
-**Cause.** A node joined a bootstrap only if a majority had its incarnation, since one peer may have the directory of an [earlier restore](earlier-restore-halts-index.md).
+**Cause.** A node joins a bootstrap only if a majority has its incarnation, since one peer may have the directory of an [earlier restore](earlier-restore-halts-index.md).
 
-**Fix.** Nodes that were bootstrapped together have the same waiver, and an index that serves changes the archive, and with it every later waiver. So a node also joins one peer that has its waiver and has never seen it take part, if its own log is empty and it has heard no majority for 2 s.
+**Failed attempt.** Nodes that were bootstrapped together have the same waiver, and an index that serves changes the archive, and with it every later waiver.
+So a node also joined one peer that had its waiver and had never seen it take part. A model tester of that fix repeated a restore whose first run had archived nothing.
+The waivers were equal, and all five nodes continued the first run: an object of the restore point got 404, and after a repeated empty start a discarded access key still worked.
+That is worse than a 503, so the fix was undone.
 
-An earlier restore passes that test only if it has the same point, has archived nothing, and never saw the node. The disks then equal those of the bug, and the earlier restore continues.
+**Why it stays.** These executions leave the same disks and the same archive:
 
-**What remains.** The two nodes were bootstrapped after the others had served. These executions leave the same disks:
-
-1. Nodes 0, 1 and 2 are restored and serve. Nodes 3 and 4 are bootstrapped late, and 1 and 2 lose their disks.
+1. Five nodes are restored. Nodes 0, 1 and 2 serve, and archive nothing yet. Nodes 1 and 2 lose their disks.
 2. The same three serve. To undo their writes, the restore is repeated while node 0 is down, and has reached only nodes 3 and 4.
 
-The first should serve the writes, and the second must not. A replaced node has no waiver, so two late nodes also wait if only such a node remains.
+The first should serve the writes, and the second must not. Only an id that the operator gives to all nodes of one restore could separate them.
 
-**Tests.** `TestRestoredIndexServesWithThreeIntactNodes`, `TestRepeatedRestoreIgnoresAStaleNodeWhileOnlyTwoFoundersRun`. The remaining case is the expected failure in `TestRestoredIndexServesWithTwoNodesThatWereBootstrappedLate`.
-
-**Cost.** Nine bytes in each announcement to a node that has not joined.
+**Tests.** The expected failure in `TestRestoredIndexServesWithThreeIntactNodes`. `TestRepeatedRestoreIgnoresAStaleNodeWhileOnlyTwoFoundersRun` fails with the attempt.

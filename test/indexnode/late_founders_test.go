@@ -11,19 +11,14 @@ import (
 )
 
 func TestRestoredIndexServesWithThreeIntactNodes(t *testing.T) {
-	for name, start := range map[string]lateStart{
-		"joined before the losses": {joinsBeforeLoss: true}, "restore": {}, "empty start": {startsEmpty: true},
-	} {
+	for name, start := range map[string]lateStart{"restore": {}, "empty start": {startsEmpty: true}, "late bootstrap": {bootstrapsLate: true}} {
+		readyErr := checkReadyAfterTwoDiskLosses(t, start)
+		knownbug.ExpectFailure(t, "A restored index can stop with three intact nodes", "the node does not vote yet", func(t require.TestingT) {
+			require.NoError(t, readyErr, name)
+		})
+		start.joinsBeforeLoss = true
 		require.NoError(t, checkReadyAfterTwoDiskLosses(t, start), name)
 	}
-}
-
-func TestRestoredIndexServesWithTwoNodesThatWereBootstrappedLate(t *testing.T) {
-	require.NoError(t, checkReadyAfterTwoDiskLosses(t, lateStart{bootstrapsLate: true, joinsBeforeLoss: true}))
-	readyErr := checkReadyAfterTwoDiskLosses(t, lateStart{bootstrapsLate: true})
-	knownbug.ExpectFailure(t, "A restored index can stop with three intact nodes", "the node does not vote yet", func(t require.TestingT) {
-		require.NoError(t, readyErr)
-	})
 }
 
 type lateStart struct {
@@ -84,6 +79,7 @@ func TestRepeatedRestoreIgnoresAStaleNodeWhileOnlyTwoFoundersRun(t *testing.T) {
 		faults    storageFaults
 	}{
 		"the waivers differ":                   {nodeCount: 3},
+		"the waivers are equal":                {nodeCount: 3, faults: storageFaults{refusesUploads: true}},
 		"the stale node has seen the founders": {nodeCount: 5, faults: storageFaults{refusesUploads: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,4 +101,28 @@ func TestRepeatedRestoreIgnoresAStaleNodeWhileOnlyTwoFoundersRun(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepeatedRestoreServesAfterAStaleNodeHasArchived(t *testing.T) {
+	var readyErr error
+	runArchivedSimulationWithNodes(t, 5, func(t *testing.T, s *archivedSimulation) {
+		b := &repeatedBootstrap{archivedSimulation: s, stale: s.hosts[0], current: s.hosts[1:], bucketID: s.client.createBucket(t)}
+		time.Sleep(archiveDelay)
+		s.storage.setFaults(storageFaults{refusesUploads: true})
+		b.point = s.getNewestPoint()
+		b.bootstrapNodes(s.hosts)
+		b.startNodes(s.hosts)
+		b.putObjects("earlier", 3)
+		b.bootstrapNodes(b.current)
+		s.storage.setFaults(storageFaults{})
+		b.stale.startNode()
+		time.Sleep(archiveDelay)
+		require.NotEqual(t, b.point, s.getNewestPoint(), "the stale node archives its journal")
+		b.startNodes(b.current)
+		time.Sleep(30 * time.Second)
+		readyErr = b.current[0].node.CheckReady(t.Context())
+	})
+	knownbug.ExpectFailure(t, "A stale node can block a repeated restore of the index", "the archive has history .*, which this index lacks", func(t require.TestingT) {
+		require.NoError(t, readyErr)
+	})
 }

@@ -83,7 +83,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 	group.Go(func() (err error) {
 		server := n.newServer()
 		logConfig := n.config.newLogConfig(server)
-		logConfig.IsFirstBootstrap, logConfig.BootstrapID = n.config.isFirstBootstrap(), n.config.readBootstrapID()
+		logConfig.IsFirstBootstrap = n.config.isFirstBootstrap()
 		if r.log, err = replog.Open(logConfig, &machine{ctx: ctx, replica: r}); err != nil {
 			return err
 		}

@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -22,16 +18,6 @@ const waiverFileName = "waiver"
 type waiver map[string]bool
 
 func (w waiver) hasFile(id fileid.ID) bool { return w[id.String()] }
-
-// readBootstrapID returns replog.Config.BootstrapID, which is 0 without a waiver. A bootstrap that serves adds files to the
-// archive, so only the nodes that were bootstrapped before that have the waiver of its founders.
-func (c Config) readBootstrapID() uint64 {
-	ids, err := c.readWaiver()
-	if err != nil || ids == nil {
-		return 0
-	}
-	return xxh3.HashString(strings.Join(slices.Sorted(maps.Keys(ids)), " ")) | 1
-}
 
 func (c Config) writeWaiver(ctx context.Context) error {
 	files, err := c.Archive.ListFiles(ctx)

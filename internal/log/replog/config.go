@@ -28,10 +28,9 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
-	// InitialState, KeepsHistory and BootstrapID are as in Config.
+	// InitialState and KeepsHistory are as in Config.
 	InitialState Changes
 	KeepsHistory func() bool
-	BootstrapID  uint64
 	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
 	PaceSnapshots bool
 }

@@ -145,13 +145,8 @@ func (n *Node) announceHistory() time.Duration {
 }
 
 func (n *Node) sendPosition(peer int, kind TransferMessage_Kind) {
-	var bootstrapID uint64
-	if n.haltReason == nil && !n.chain.HasMember(peer) {
-		bootstrapID = n.config.BootstrapID
-	}
 	n.driver.SendTransfer(peer, &TransferMessage{
 		Kind: kind, Position: n.chain.GetPosition(), IsConfirmed: n.comparisons.isConfirmed && n.haltReason == nil, IsHalted: n.haltReason != nil,
-		BootstrapId:  bootstrapID,
 		WasConfirmed: n.comparisons.wasConfirmed && n.haltReason == nil,
 		Nonce:        n.getNonce(n.comparisons.peers[peer]), EchoedNonce: n.comparisons.peers[peer].receivedNonce,
 	})

@@ -155,16 +155,3 @@ func (s *incarnationState) isFounderOf(incarnation uint64) bool {
 		return history.ComputeIncarnation(uint64(slot), origin) == incarnation
 	})
 }
-
-// adoptFromCofounder adopts the incarnation of a peer that was bootstrapped together with this node, and that has
-// never seen it take part. The node's disk then lacks no vote, so it counts as intact. message may be nil.
-func (s *incarnationState) adoptFromCofounder(message *TransferMessage) {
-	core, bootstrapID := s.node.core, s.node.config.BootstrapID
-	if bootstrapID == 0 || message.GetBootstrapId() != bootstrapID || s.get() != 0 || !core.HasBootstrapDisk() {
-		return
-	}
-	// An accepted batch may be the first of another incarnation.
-	if !core.HasAcceptedBatch(func(consensus.Slot, consensus.ProcessID) bool { return true }) {
-		s.store(message.Position.GetIncarnation())
-	}
-}

@@ -46,9 +46,6 @@ type Config struct {
 	SeparatesIncarnations bool
 	// IsFirstBootstrap says that no bootstrap precedes that of this directory. A founding node then adopts the incarnation of any peer.
 	IsFirstBootstrap bool
-	// BootstrapID, unless 0, is equal on the nodes that were bootstrapped together, and usually differs between two bootstraps.
-	// A founding node that has missed the start of the log then adopts the incarnation of one such peer.
-	BootstrapID uint64
 
 	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
 	RPC     *rpc.Server
@@ -70,7 +67,6 @@ func (c Config) newNodeConfig() NodeConfig {
 
 		InitialState:  c.InitialState,
 		KeepsHistory:  c.KeepsHistory,
-		BootstrapID:   c.BootstrapID,
 		PaceSnapshots: true,
 	}
 	if c.FS == nil {

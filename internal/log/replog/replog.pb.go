@@ -299,9 +299,7 @@ type TransferMessage struct {
 	// nonce changes when the sender starts, and when it hears the receiver after a silence. Release 0.2.0 sends 0.
 	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The last nonce that the sender got from the receiver.
-	EchoedNonce uint64 `protobuf:"fixed64,10,opt,name=echoed_nonce,json=echoedNonce,proto3" json:"echoed_nonce,omitempty"`
-	// The sender's Config.BootstrapID, unless it has halted, or its history has a batch of the receiver.
-	BootstrapId   uint64 `protobuf:"fixed64,11,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	EchoedNonce   uint64 `protobuf:"fixed64,10,opt,name=echoed_nonce,json=echoedNonce,proto3" json:"echoed_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,13 +404,6 @@ func (x *TransferMessage) GetEchoedNonce() uint64 {
 	return 0
 }
 
-func (x *TransferMessage) GetBootstrapId() uint64 {
-	if x != nil {
-		return x.BootstrapId
-	}
-	return 0
-}
-
 var File_internal_log_replog_replog_proto protoreflect.FileDescriptor
 
 const file_internal_log_replog_replog_proto_rawDesc = "" +
@@ -434,7 +425,7 @@ const file_internal_log_replog_replog_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\vincarnation\x18\x03 \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\x9c\x04\n" +
+	"\f_incarnation\"\xf9\x03\n" +
 	"\x0fTransferMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.smalti.replog.TransferMessage.KindR\x04kind\x12\x19\n" +
 	"\blayer_id\x18\x02 \x01(\x06R\alayerId\x12\x16\n" +
@@ -446,8 +437,7 @@ const file_internal_log_replog_replog_proto_rawDesc = "" +
 	"\rwas_confirmed\x18\b \x01(\bR\fwasConfirmed\x12\x14\n" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12!\n" +
 	"\fechoed_nonce\x18\n" +
-	" \x01(\x06R\vechoedNonce\x12!\n" +
-	"\fbootstrap_id\x18\v \x01(\x06R\vbootstrapId\"\x91\x01\n" +
+	" \x01(\x06R\vechoedNonce\"\x91\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MANIFEST_REQUEST\x10\x01\x12\f\n" +

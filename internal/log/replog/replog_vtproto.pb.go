@@ -216,12 +216,6 @@ func (m *TransferMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BootstrapId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootstrapId))
-		i--
-		dAtA[i] = 0x59
-	}
 	if m.EchoedNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoedNonce))
@@ -418,9 +412,6 @@ func (m *TransferMessage) SizeVT() (n int) {
 		n += 9
 	}
 	if m.EchoedNonce != 0 {
-		n += 9
-	}
-	if m.BootstrapId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1056,16 +1047,6 @@ func (m *TransferMessage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapId", wireType)
-			}
-			m.BootstrapId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BootstrapId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1723,16 +1704,6 @@ func (m *TransferMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapId", wireType)
-			}
-			m.BootstrapId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BootstrapId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -160,9 +160,6 @@ func (t *transport) dispatchMessage(node *Node, message *receivedMessage, now ti
 	if errors.Is(err, errForeignSender) && message.transfer.GetIsConfirmed() && !node.comparisons.isConfirmed {
 		node.Halt(err.Error())
 	}
-	if errors.Is(err, errUnadoptedSender) && now > addressTimeout { // By then the node has heard a majority, if one runs.
-		t.incarnation.adoptFromCofounder(message.transfer)
-	}
 	switch {
 	case err != nil || message.err != nil:
 		return cmp.Or(err, message.err) // A newer format explains a failure to decode.
