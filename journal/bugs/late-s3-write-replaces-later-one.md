@@ -25,8 +25,11 @@ Meanwhile the index refuses the batches of gateways of 0.4.0 that would move tha
 
 **Signed dates.** A second model reviewer noticed that a request which is signed in its headers may get 503, since its client signs it again.
 Each fence keeps the latest signed dates of 16 objects or parts. The index refuses a write with an earlier date if it is over 5 s late, not counting the transfer of its body.
-That alone would starve a client with a slow clock beside any other writer of the key. So the fence also keeps the refusal, and passes a later attempt with the same content that is at most 2 s less late.
-A live client's attempts are equally late. Those that a proxy releases together are not.
+That alone would starve a client with a slow clock beside any other writer of the key. So the index also keeps the refusal, and passes a later attempt of the same call that was at most 2 s less late when it reached its gateway.
+A live client's attempts are equally late. Those that a proxy releases together are not, unless they were signed within 2 s.
+
+At first a refusal belonged to a key and a content. A model tester of that fix showed two faults. Each attempt of a DeleteObjects from a slow clock met newly written keys, so 8 of 8 calls failed.
+And one refused DELETE let the kept DELETE of another call pass. Now a refusal belongs to the call: its access key, method, target, content and `amz-sdk-invocation-id`.
 
 With boto3 1.43, kept PUTs, three kept attempts of one PUT and a kept DELETE all got 503. Ten writers, nine of them on one key, with clocks from 10 minutes slow to 5 minutes fast, had no failure in 1,341 writes; 100 took a second attempt.
 So did the AWS CLI's single and multipart uploads and its delete, with a clock 5 minutes slow.
@@ -38,14 +41,20 @@ So did the AWS CLI's single and multipart uploads and its delete, with a clock 5
 | A presigned URL or a form | Its caller gave up and sent B, while the proxy kept A | A browser has just used the URL |
 | The date of B | The same, within one second | Another thread has just sent A |
 | An earlier attempt that was refused, and the same delay of 60 s | The proxy delays every attempt by 60 s | A host whose clock is 60 s slow has repeated the write |
+| An earlier attempt that was just refused, and was signed up to 2 s before | Its client has a timeout of 0.5 s, and the proxy releases both after 10 s | A host whose clock is 10 s slow has repeated the write at once; dates have a resolution of 1 s |
+| No `amz-sdk-invocation-id`, and an equal request that was refused with the same delay | The proxy has kept two calls | A host with a slow clock has repeated one call |
 | A body whose end is late | The proxy has kept that end | The client's link is slow |
+
+A retry that is later than its refused attempt passes too, since a proxy that buffers uploads delays each by a different time.
+To delay the 503 by over 2 s would separate attempts that arrive at once, but not those of a proxy that waits for each response. It would add that time to the writes of slow clocks, and was not tried.
 
 A write is also not refused while it is under 5 s late, which spares concurrent writers and paused gateways; after about a million later writes; if its clock is ahead by its delay; or if it changes a bucket.
 Behind a partition, a later write can still be replaced if it began within 0.5 s of that evidence, or within 2 s of the signed date of a request that was itself delayed.
 A batch that has left its gateway lives until that gateway's next one, or until its lease expires; its fence protects later writes.
 
-**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry`, `TestOnlyAReachableClientsDelayedWriteTakesEffect` and `TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt` in `test/s3`. `TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt` in `internal/index/names`.
+**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry`, `TestOnlyAReachableClientsDelayedWriteTakesEffect`, `TestDeleteObjectsWithASlowClockPassesInItsSecondAttempt`, `TestRefusalOfALateWriteDoesNotLetAnotherCallPass` and `TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt` in `test/s3`. `TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt` in `internal/index/names`.
 
 **Cost.** One more row and two system calls for each write, a row read for each write of an SDK, and a second command for a write whose fence has moved, as with concurrent writers of one key.
 A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
 The dates add up to 130 bytes to the fence that each write saves. A client whose clock is over 5 s slow, or whose upload a proxy buffers for that long, sends a write twice if another client has just written its key.
+A program that disables its SDK's retries and repeats the call itself gets 503 until its clock reaches the date of the key's last write.

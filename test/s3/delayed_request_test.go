@@ -54,14 +54,47 @@ func TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt(t *testing.T) {
 	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/deleted", []byte("late"))
 	late.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil)
 	late.expectStatus(http.StatusServiceUnavailable, "POST", "/photos?delete", deletion)
-	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"))
-	kept.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late")) // A retry that the proxy kept too.
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=1")
+	// The proxy has kept this retry too.
+	kept.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
 	require.Equal(t, "later", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
 	g.expectStatus(http.StatusNotFound, "GET", "/photos/deleted", nil)
 
-	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("other content"))
-	late.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("other content"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=3")
+	late.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=3")
 	require.Equal(t, "late", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
+}
+
+func TestDeleteObjectsWithASlowClockPassesInItsSecondAttempt(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	late := g.withClockOffset(-time.Minute)
+	deletion := []byte("<Delete><Object><Key>first</Key></Object><Object><Key>second</Key></Object></Delete>")
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	g.expectStatus(http.StatusOK, "PUT", "/photos/first", nil)
+	late.expectStatus(http.StatusServiceUnavailable, "POST", "/photos?delete", deletion, "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=1")
+	g.expectStatus(http.StatusOK, "PUT", "/photos/second", nil)
+	late.expectStatus(http.StatusOK, "POST", "/photos?delete", deletion, "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
+	g.expectStatus(http.StatusNotFound, "GET", "/photos/first", nil)
+	g.expectStatus(http.StatusNotFound, "GET", "/photos/second", nil)
+}
+
+func TestRefusalOfALateWriteDoesNotLetAnotherCallPass(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	// The requests of second have a later date, and are about as late.
+	first, second := g.withClockOffset(-time.Minute), g.withClockOffset(-time.Minute+time.Second)
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	g.expectStatus(http.StatusOK, "PUT", "/photos/cover", nil)
+	g.expectStatus(http.StatusOK, "PUT", "/photos/other", nil)
+	first.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil, "amz-sdk-invocation-id", "first", "amz-sdk-request", "attempt=1")
+	second.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil, "amz-sdk-invocation-id", "second", "amz-sdk-request", "attempt=1")
+	second.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil, "amz-sdk-invocation-id", "third", "amz-sdk-request", "attempt=2")
+
+	first.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil)
+	second.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/other", nil)
+	g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)
+	g.expectStatus(http.StatusOK, "GET", "/photos/other", nil)
 }
 
 func TestSlowUploadIsNotLate(t *testing.T) {

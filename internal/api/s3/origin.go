@@ -32,6 +32,7 @@ type origin struct {
 	hasProbe bool
 	// signingTime is zero for a presigned URL or a form.
 	signingTime time.Time
+	arrivalTime time.Time
 	contentID   uint64
 	body        *timedBody
 	// acknowledgmentTime is nil until a probe has succeeded.
@@ -39,19 +40,22 @@ type origin struct {
 }
 
 func (r *request) newOrigin() *origin {
-	o := &origin{response: &r.response, body: &r.body}
+	o := &origin{response: &r.response, body: &r.body, arrivalTime: r.startTime}
 	o.probe, o.hasProbe = httpserver.NewProbe(r.writer)
 	if r.signature != nil {
 		o.attempt, o.signingTime = parseAttempt(r.Header, r.signature.AccessKeyID), r.signature.HeaderTime
-		o.contentID = hashContent(r.Request, r.signature.AccessKeyID)
+		o.contentID = hashContent(r, r.signature.AccessKeyID)
 	}
 	return o
 }
 
 // hashContent covers only what a client keeps when it repeats a request.
-func hashContent(r *http.Request, accessKeyID string) uint64 {
+func hashContent(r *request, accessKeyID string) uint64 {
 	hash := xxh3.HashStringSeed(accessKeyID, uint64(r.ContentLength))
-	for _, value := range [...]string{r.Method, r.Header.Get(signature.PayloadHeader), r.Header.Get("Content-Md5"), r.Header.Get("X-Amz-Checksum-Crc32")} {
+	for _, value := range [...]string{
+		r.Method, r.path.Bucket, r.path.Key, r.URL.RawQuery, r.Header.Get("Amz-Sdk-Invocation-Id"),
+		r.Header.Get(signature.PayloadHeader), r.Header.Get("Content-Md5"), r.Header.Get("X-Amz-Checksum-Crc32"),
+	} {
 		hash = xxh3.HashStringSeed(value, hash)
 	}
 	return hash
@@ -76,7 +80,10 @@ func (o *origin) DescribeSignedRequest() *schema.SignedRequest {
 		return nil
 	}
 	delay := time.Since(o.signingTime) - time.Duration(o.body.transferTime.Load())
-	return &schema.SignedRequest{SigningTimeUnix: uint32(o.signingTime.Unix()), DelayMs: delay.Milliseconds(), ContentId: o.contentID}
+	return &schema.SignedRequest{
+		SigningTimeUnix: uint32(o.signingTime.Unix()), ContentId: o.contentID,
+		DelayMs: delay.Milliseconds(), ArrivalDelayMs: o.arrivalTime.Sub(o.signingTime).Milliseconds(),
+	}
 }
 
 // timedBody measures the transfer of a request's body.

@@ -72,6 +72,9 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 		if operation.Guard.GetAttempt() != nil {
 			s.addKeys(makeRetryKey(hashInvocation(operation)))
 		}
+		if request := operation.Guard.GetSignedRequest(); isLate(request) {
+			s.addKeys(makeRefusalKey(request))
+		}
 	}
 	if bucketID, name := getChangedName(operation); name != "" {
 		s.addBucket(bucketID)

@@ -44,30 +44,51 @@ func findSigningTime(fence *schema.Fence, subject uint32) int {
 	return slices.IndexFunc(fence.SigningTimes, func(packed uint64) bool { return uint32(packed>>32) == subject })
 }
 
+func isLate(request *schema.SignedRequest) bool { return request.GetDelayMs() > maxPromptDelayMs }
+
+// makeRefusalKey returns the key of the fence that has the refusals of the call of request.
+func makeRefusalKey(request *schema.SignedRequest) []byte {
+	return makeNumberedKey(fenceTable, request.ContentId%fenceCount, "")
+}
+
 // checkSigningTime returns false if operation is late and was signed before an applied write of its object or part.
 //
 // Either a proxy has kept it after its caller gave up, or that caller's clock is slow. Only in the second case does
 // the refusal cause another attempt, which is as late as the first. So such an attempt passes.
 func (t *transaction) checkSigningTime(operation *schema.Operation) bool {
 	request := operation.Guard.GetSignedRequest()
-	if request.GetDelayMs() <= maxPromptDelayMs || t.getGuardSequence() == 0 || !operation.HasFence() {
+	if !isLate(request) || t.getGuardSequence() == 0 || !operation.HasFence() {
 		return true
 	}
-	key, fence, subject := makeFenceKey(operation), new(schema.Fence), hashSubject(operation)
+	fence := new(schema.Fence)
+	t.readRow(makeFenceKey(operation), fence)
+	if index := findSigningTime(fence, hashSubject(operation)); index < 0 || request.SigningTimeUnix >= uint32(fence.SigningTimes[index]) {
+		return true
+	}
+	return t.passOrRecordRefusal(&schema.LateRefusal{
+		Request: request, AttemptNumber: operation.Guard.Attempt.GetNumber(), EndTimeMs: t.state.TimeMs + lateRefusalLifetimeMs,
+	})
+}
+
+// passOrRecordRefusal returns true if current follows a refusal of its call, and otherwise records current, once.
+// A refusal covers all keys of the call, since each attempt of a DeleteObjects can meet later writes of other keys.
+func (t *transaction) passOrRecordRefusal(current *schema.LateRefusal) bool {
+	key, fence := makeRefusalKey(current.Request), new(schema.Fence)
 	t.readRow(key, fence)
-	if index := findSigningTime(fence, subject); index < 0 || request.SigningTimeUnix >= uint32(fence.SigningTimes[index]) {
-		return true
-	}
 	t.dropExpiredRefusals(fence)
-	current := &schema.LateRefusal{
-		Subject: subject, Request: request, AttemptNumber: operation.Guard.Attempt.GetNumber(), EndTimeMs: t.state.TimeMs + lateRefusalLifetimeMs,
-	}
 	if slices.ContainsFunc(fence.LateRefusals, func(earlier *schema.LateRefusal) bool { return isReplyToRefusal(current, earlier) }) {
 		return true
 	}
-	fence.LateRefusals = appendBounded(fence.LateRefusals, current, maxLateRefusalCount)
-	t.writeRow(key, fence)
+	if !slices.ContainsFunc(fence.LateRefusals, func(earlier *schema.LateRefusal) bool { return isSameRequest(current, earlier) }) {
+		fence.LateRefusals = appendBounded(fence.LateRefusals, current, maxLateRefusalCount)
+		t.writeRow(key, fence)
+	}
 	return false
+}
+
+func isSameRequest(a, b *schema.LateRefusal) bool {
+	return a.AttemptNumber == b.AttemptNumber && a.Request.GetContentId() == b.Request.GetContentId() &&
+		a.Request.GetSigningTimeUnix() == b.Request.GetSigningTimeUnix() && a.Request.GetArrivalDelayMs() == b.Request.GetArrivalDelayMs()
 }
 
 // isReplyToRefusal reports whether current can be what the client of earlier has sent after its refusal. A proxy's
@@ -76,8 +97,8 @@ func isReplyToRefusal(current, earlier *schema.LateRefusal) bool {
 	request, refused := current.Request, earlier.Request
 	isLaterAttempt := request.SigningTimeUnix > refused.GetSigningTimeUnix() ||
 		request.SigningTimeUnix == refused.GetSigningTimeUnix() && current.AttemptNumber > earlier.AttemptNumber
-	return current.Subject == earlier.Subject && request.ContentId == refused.GetContentId() &&
-		isLaterAttempt && request.DelayMs >= refused.GetDelayMs()-maxDelayJitterMs
+	return request.ContentId == refused.GetContentId() && isLaterAttempt &&
+		request.ArrivalDelayMs >= refused.GetArrivalDelayMs()-maxDelayJitterMs
 }
 
 func (t *transaction) dropExpiredRefusals(fence *schema.Fence) {

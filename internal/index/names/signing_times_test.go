@@ -16,6 +16,8 @@ type signedPut struct {
 	delay         time.Duration
 	contentID     uint64
 	attemptNumber uint32
+	// queueTime is the part of delay that the write has spent in its gateway.
+	queueTime time.Duration
 }
 
 func (g *gateway) requireSignedPut(expected schema.Status, put signedPut) {
@@ -23,7 +25,10 @@ func (g *gateway) requireSignedPut(expected schema.Status, put signedPut) {
 	batch := g.newBatch(g.newPut(put.name, &schema.Content{Md5: computeMD5("")}))
 	batch.Operations[0].Guard = &schema.WriteGuard{
 		BaseSequence: uint64(len(g.journal)), Id: 1, Attempt: &schema.Attempt{InvocationId: g.batchCount, Number: max(put.attemptNumber, 1)},
-		SignedRequest: &schema.SignedRequest{SigningTimeUnix: uint32(g.now.Add(-put.delay).Unix()), DelayMs: put.delay.Milliseconds(), ContentId: put.contentID},
+		SignedRequest: &schema.SignedRequest{
+			SigningTimeUnix: uint32(g.now.Add(-put.delay).Unix()), ContentId: put.contentID,
+			DelayMs: put.delay.Milliseconds(), ArrivalDelayMs: (put.delay - put.queueTime).Milliseconds(),
+		},
 	}
 	require.Equal(g.t, expected.String(), g.applyKind(batch).Operations[0].Status.String())
 }
@@ -54,6 +59,12 @@ func TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt(t *testing.T) {
 	g.requireSignedPut(applied, signedPut{name: "key", delay: 2 * time.Minute, contentID: 2, attemptNumber: 2})
 	g.advanceTime(time.Second)
 	g.requireSignedPut(applied, signedPut{name: "key", delay: 3*time.Minute - time.Second, contentID: 3})
+
+	// The time in a gateway neither fails a live client's retry nor lets a kept one pass.
+	g.requireSignedPut(refused, signedPut{name: "key", delay: 70 * time.Second, queueTime: 10 * time.Second, contentID: 4})
+	g.requireSignedPut(applied, signedPut{name: "key", delay: time.Minute, contentID: 4, attemptNumber: 2})
+	g.requireSignedPut(refused, signedPut{name: "key", delay: time.Minute, contentID: 5})
+	g.requireSignedPut(refused, signedPut{name: "key", delay: time.Minute, queueTime: 10 * time.Second, contentID: 5, attemptNumber: 2})
 
 	g.advanceTime(time.Hour)
 	g.requireSignedPut(applied, signedPut{name: "key"})

@@ -2194,7 +2194,7 @@ type Fence struct {
 	// For the objects and parts that were written last, oldest first: subject << 32 | the latest signed date of a write.
 	// The subject is the upper half of the hash that selects the Fence.
 	SigningTimes []uint64 `protobuf:"fixed64,6,rep,packed,name=signing_times,json=signingTimes,proto3" json:"signing_times,omitempty"`
-	// Oldest first.
+	// Those whose SignedRequest.content_id selects this Fence, oldest first.
 	LateRefusals []*LateRefusal `protobuf:"bytes,7,rep,name=late_refusals,json=lateRefusals,proto3" json:"late_refusals,omitempty"`
 	// For the subjects that were written last, oldest first.
 	RecentWrites  []*RecentWrite `protobuf:"bytes,8,rep,name=recent_writes,json=recentWrites,proto3" json:"recent_writes,omitempty"`
@@ -2347,10 +2347,12 @@ type SignedRequest struct {
 	SigningTimeUnix uint32                 `protobuf:"fixed32,1,opt,name=signing_time_unix,json=signingTimeUnix,proto3" json:"signing_time_unix,omitempty"`
 	// From that date until the sender's last check of its caller, without the transfer of the body. It includes the skew of their clocks.
 	DelayMs int64 `protobuf:"fixed64,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	// The same in all attempts of one write.
-	ContentId     uint64 `protobuf:"fixed64,3,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The same in all attempts of one call, and in all its operations. It covers the target and any invocation id.
+	ContentId uint64 `protobuf:"fixed64,3,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	// From that date until the request reached the sender. Unlike delay_ms, it does not depend on the sender's load.
+	ArrivalDelayMs int64 `protobuf:"fixed64,4,opt,name=arrival_delay_ms,json=arrivalDelayMs,proto3" json:"arrival_delay_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SignedRequest) Reset() {
@@ -2404,10 +2406,16 @@ func (x *SignedRequest) GetContentId() uint64 {
 	return 0
 }
 
-// LateRefusal is a write that got SIGNED_EARLIER.
+func (x *SignedRequest) GetArrivalDelayMs() int64 {
+	if x != nil {
+		return x.ArrivalDelayMs
+	}
+	return 0
+}
+
+// LateRefusal is a request of which an operation got SIGNED_EARLIER.
 type LateRefusal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Subject uint32                 `protobuf:"fixed32,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Request *SignedRequest         `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// 0 unless the caller numbers its attempts.
 	AttemptNumber uint32 `protobuf:"varint,3,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
@@ -2445,13 +2453,6 @@ func (x *LateRefusal) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LateRefusal.ProtoReflect.Descriptor instead.
 func (*LateRefusal) Descriptor() ([]byte, []int) {
 	return file_internal_index_schema_rows_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *LateRefusal) GetSubject() uint32 {
-	if x != nil {
-		return x.Subject
-	}
-	return 0
 }
 
 func (x *LateRefusal) GetRequest() *SignedRequest {
@@ -3011,17 +3012,17 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\rrecent_writes\x18\b \x03(\v2\x19.smalti.index.RecentWriteR\frecentWrites\"C\n" +
 	"\vRecentWrite\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\aR\asubject\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"u\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9f\x01\n" +
 	"\rSignedRequest\x12*\n" +
 	"\x11signing_time_unix\x18\x01 \x01(\aR\x0fsigningTimeUnix\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x10R\adelayMs\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x03 \x01(\x06R\tcontentId\"\xa5\x01\n" +
-	"\vLateRefusal\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\aR\asubject\x125\n" +
+	"content_id\x18\x03 \x01(\x06R\tcontentId\x12(\n" +
+	"\x10arrival_delay_ms\x18\x04 \x01(\x10R\x0earrivalDelayMs\"\x91\x01\n" +
+	"\vLateRefusal\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.smalti.index.SignedRequestR\arequest\x12%\n" +
 	"\x0eattempt_number\x18\x03 \x01(\rR\rattemptNumber\x12\x1e\n" +
-	"\vend_time_ms\x18\x04 \x01(\x03R\tendTimeMs\"F\n" +
+	"\vend_time_ms\x18\x04 \x01(\x03R\tendTimeMsJ\x04\b\x01\x10\x02\"F\n" +
 	"\aAttempt\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\x06R\finvocationId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\">\n" +

@@ -1834,6 +1834,12 @@ func (m *SignedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArrivalDelayMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArrivalDelayMs))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.ContentId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentId))
@@ -1904,12 +1910,6 @@ func (m *LateRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
-	}
-	if m.Subject != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Subject))
-		i--
-		dAtA[i] = 0xd
 	}
 	return len(dAtA) - i, nil
 }
@@ -2951,6 +2951,9 @@ func (m *SignedRequest) SizeVT() (n int) {
 	if m.ContentId != 0 {
 		n += 9
 	}
+	if m.ArrivalDelayMs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2961,9 +2964,6 @@ func (m *LateRefusal) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Subject != 0 {
-		n += 5
-	}
 	if m.Request != nil {
 		l = m.Request.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7868,6 +7868,16 @@ func (m *SignedRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalDelayMs", wireType)
+			}
+			m.ArrivalDelayMs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArrivalDelayMs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7919,16 +7929,6 @@ func (m *LateRefusal) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: LateRefusal: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
-			}
-			m.Subject = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Subject = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
@@ -13500,6 +13500,16 @@ func (m *SignedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ContentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalDelayMs", wireType)
+			}
+			m.ArrivalDelayMs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArrivalDelayMs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13551,16 +13561,6 @@ func (m *LateRefusal) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: LateRefusal: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
-			}
-			m.Subject = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Subject = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
