@@ -7,7 +7,7 @@
 **Cause.** Only the log had the ceiling.
 
 **Fix.** From cluster version 5 on, each position has it, so every disk stores it. A rebuild keeps the highest of its sources.
-A rebuild also skips ids, and about the sixteenth can pass the ceiling. The cluster then creates no volume, and the status names the backup that raises it.
+A rebuild also skips ids, and about the sixteenth can pass the ceiling. The cluster then creates no volume, and the status names the backup that [raises it](backup-lifts-ceiling-of-other-targets.md).
 
 **Open.** The positions of cluster version 4 have the format of release 0.4.0, so a rebuild before the finalize still forgets it.
 So does the loss of all metadata together with a power loss of every volume server, within about 5 s of the start of the first backup: those disks equal the ones of a cluster without a backup.

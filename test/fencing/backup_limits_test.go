@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"testing"
@@ -109,10 +110,57 @@ func TestBackupRaisesACeilingThatARebuildHasPassed(t *testing.T) {
 		require.Empty(c.t, c.tryAssign(c.metadataAddresses[0]))
 		require.Contains(c.t, c.getStatus().CreationError, `"smalti backup" raises it`)
 
-		manifest, err := c.runBackup(capture.Config{Target: targettest.NewMemory(nil)})
+		config := capture.Config{Target: targettest.NewMemory(nil), Location: "first", IsNewTarget: true}
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "--raise-ceiling", "the rebuild has forgotten the other targets")
+		require.EqualValues(c.t, 1000, c.describeCluster().Backup.VolumeCeiling)
+
+		config.ConfirmedCeiling = manifest.VolumeCeiling
+		manifest, err = c.runBackup(config)
 		require.NotNil(c.t, manifest, err)
 		require.LessOrEqual(c.t, c.parseVolume(c.saveFiles(1)[0]), manifest.VolumeCeiling)
 		require.Empty(c.t, c.getStatus().CreationError)
+	})
+}
+
+// skipToVolumeID makes id the next volume id. It works once in a cluster.
+func (c *cluster) skipToVolumeID(id uint32) {
+	_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{EndReserved: &id})
+	require.NoError(c.t, err)
+}
+
+func TestBackupToTheOnlyTargetRaisesTheCeiling(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		config := capture.Config{Target: targettest.NewMemory(nil), Location: "first"}
+		ceiling := c.requireBackup(config).VolumeCeiling
+		c.skipToVolumeID(ceiling)
+		c.requireBackup(config)
+		require.Greater(c.t, c.describeCluster().Backup.VolumeCeiling, ceiling)
+	})
+}
+
+func TestBackupKeepsTheCeilingOfAnotherTarget(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		config := capture.Config{Target: targettest.NewMemory(nil), Location: "first"}
+		c.requireBackup(config)
+		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil), Location: "second"}).VolumeCeiling
+		c.skipToVolumeID(ceiling)
+		var manifest *repository.Manifest
+		for _, config.ConfirmedCeiling = range []uint32{0, ceiling} { // The latter is the flag of an earlier raise.
+			var err error
+			manifest, err = c.runBackup(config)
+			require.NotNil(c.t, manifest, err)
+			record := c.describeCluster().Backup
+			require.Equal(c.t, ceiling, record.VolumeCeiling)
+			require.Equal(c.t, manifest.GetStartTime().Unix(), record.StartTimeUnix)
+			require.ErrorContains(c.t, err, fmt.Sprint("--raise-ceiling ", manifest.VolumeCeiling))
+		}
+
+		// The manifest's ceiling bounds the flag, and later backups need none.
+		for _, config.ConfirmedCeiling = range []uint32{math.MaxUint32, 0} {
+			c.requireBackup(config)
+			require.Equal(c.t, manifest.VolumeCeiling, c.describeCluster().Backup.VolumeCeiling)
+		}
 	})
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	Location string
 	// IsNewTarget permits a first backup at a Location that has had one, or may have.
 	IsNewTarget bool
+	// ConfirmedCeiling is a ceiling on volume ids that, by the operator's word, every other target in use has. It may be 0.
+	ConfirmedCeiling uint32
 	// Volumes is this host's range. Of the fields from Retention to ConfirmsErasure, only the coordinator's count.
 	Volumes *protocol.VolumeIDRange
 	// Retention is the least time for which a deleted file stays.
@@ -106,16 +108,17 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	record := &protocol.BackupRecord{VolumeCeiling: manifest.VolumeCeiling, TargetHashes: b.listTargetHashes()}
+	ceiling, ceilingErr := b.selectEnforcedCeiling(manifest)
+	record := &protocol.BackupRecord{VolumeCeiling: ceiling, TargetHashes: b.listTargetHashes()}
 	if manifest.Omission == "" {
 		record.StartTimeUnix = manifest.StartTimeMs / 1000
 	}
 	_, err = clusterclient.Call(ctx, b.Cluster, protocol.RecordBackup, record)
 	if err := cmp.Or(err, b.repository.CleanUp(ctx, manifest)); err != nil {
 		err = fmt.Errorf("backup %d is saved, but the next one has to finish its last steps: %w", manifest.Generation, err)
-		return manifest, errors.Join(err, checkComplete(manifest))
+		return manifest, errors.Join(err, checkComplete(manifest), ceilingErr)
 	}
-	return manifest, checkComplete(manifest)
+	return manifest, errors.Join(checkComplete(manifest), ceilingErr)
 }
 
 func checkComplete(manifest *repository.Manifest) error {
@@ -136,6 +139,20 @@ const (
 func (b *backup) computeCeiling(cluster *protocol.ClusterDescription) uint32 {
 	ceiling := min((uint64(cluster.NextVolume)+minSpareVolumeCount)|(ceilingBlockSize-1), math.MaxUint32)
 	return max(uint32(ceiling), cluster.Backup.GetVolumeCeiling(), b.previous.GetVolumeCeiling())
+}
+
+// selectEnforcedCeiling returns the ceiling for the log, which must not exceed that of any target's last backup.
+// It also returns an error with the remedy if that is below the ceiling of manifest.
+func (b *backup) selectEnforcedCeiling(manifest *repository.Manifest) (uint32, error) {
+	record := manifest.Cluster.GetBackup()
+	hasAllTargets := !record.MayLackTargets() && manifest.Cluster.GetPosition().GetRecoveryCount() == 0
+	isOnlyTarget := hasAllTargets && slices.Equal(record.GetTargetHashes(), b.listTargetHashes())
+	ceiling := max(record.GetVolumeCeiling(), b.ConfirmedCeiling)
+	if isOnlyTarget || record.GetVolumeCeiling() == 0 || ceiling >= manifest.VolumeCeiling {
+		return manifest.VolumeCeiling, nil
+	}
+	return ceiling, fmt.Errorf("backup %d is saved, but the cluster creates no volume above the id %d, which may be the ceiling of its other targets, and few ids remain; "+
+		"back up to every other target that you may restore from, and then run one backup with --raise-ceiling %d", manifest.Generation, ceiling, manifest.VolumeCeiling)
 }
 
 // coordinate returns the committed manifest.

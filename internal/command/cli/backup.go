@@ -158,6 +158,7 @@ type BackupCommand struct {
 	MassDeletePercent float64       `default:"20" placeholder:"PERCENT" help:"Stop erasing if more of a collection, and at least 100 files, is deleted within the retention. Default: ${default}."`
 	ConfirmErasure    bool          `env:"-" help:"Resume erasing, for the causes that the previous backup has reported."`
 	NewTarget         bool          `env:"-" help:"Start a new backup in an empty target, although the cluster has had one there, or may have."`
+	RaiseCeiling      uint32        `env:"-" placeholder:"ID" help:"Permit volume ids up to this one, which a backup has printed. Back up to every other target first."`
 	Repair            []uint32      `env:"-" placeholder:"VOLUME" help:"Replace the damaged objects of these volumes."`
 	MaxRate           config.Size   `placeholder:"SIZE" help:"Read at most this much a second. Default: 16 MiB for each disk of the cluster, and no limit while no file is saved or deleted."`
 	PeerTimeout       time.Duration `default:"10m" help:"With --volumes, how long to wait while no other host works."`
@@ -200,7 +201,7 @@ func (c *BackupCommand) writeBackup(ctx context.Context, location string) error 
 	if settings.Target, settings.Key, err = c.openTarget(location); err != nil {
 		return err
 	}
-	settings.IsNewTarget = c.NewTarget
+	settings.IsNewTarget, settings.ConfirmedCeiling = c.NewTarget, c.RaiseCeiling
 	if settings.Location, err = target.NormalizeLocation(location); err != nil {
 		return err
 	}

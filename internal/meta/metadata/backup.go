@@ -75,7 +75,7 @@ func (s *State) CheckNextVolumeID() error { return s.current.Load().checkCeiling
 // checkCeiling keeps the cluster from using a volume id that a cluster restored from its backup may use too.
 func (c *contents) checkCeiling(id uint32) error {
 	if ceiling := c.backup.Load().GetVolumeCeiling(); ceiling != 0 && id > ceiling {
-		return newInvalidError(`volume id %d is above the ceiling %d of the cluster's backups; "smalti backup" raises it once few ids remain`, id, ceiling)
+		return newInvalidError(`volume id %d is above the ceiling %d of the cluster's backups; "smalti backup" raises it once few ids remain, or prints how to`, id, ceiling)
 	}
 	return nil
 }
