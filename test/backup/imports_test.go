@@ -102,7 +102,7 @@ func TestRestoreTakesTheImportStateFromAfterALoss(t *testing.T) {
 	delayRecord(objects, source.Manifest.FindVolume(s.lookUpImport().Parts[0].Volume))
 
 	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(source, false, &savedFile{FileInfo: client.FileInfo{ID: needles[1].String()}}))
+	require.NoError(t, restored.restoreWithLostDeletes(source, &savedFile{FileInfo: client.FileInfo{ID: needles[1].String()}}))
 	restored.requireNeedles(client.ErrNotFound, needles[:2]...)
 	restored.requireNeedles(nil, needles[2:]...)
 }
@@ -122,7 +122,7 @@ func TestRestoreKeepsALostCutoverThatNoImportHasReplaced(t *testing.T) {
 	source := s.backUpAfterLoss(objects)
 
 	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(source, false))
+	require.NoError(t, restored.restoreWithLostDeletes(source))
 	restored.requireNeedles(client.ErrNotFound, needles[0])
 	restored.requireNeedles(nil, needles[1])
 }

@@ -77,7 +77,7 @@ func TestRestoreHasTheObjectsOfAReplacedIndexAndOfItsSuccessor(t *testing.T) {
 	s.backUpTo(objects)
 
 	restored := startSite(t, cluster.Options{HasIndex: true}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(s.backUpTo(objects), false))
+	require.NoError(t, restored.restoreWithLostDeletes(s.backUpTo(objects)))
 	restored.connectToS3(restored).requireObjects(saved)
 	restored.RunCommand("admin", "index", "audit")
 }

@@ -41,13 +41,22 @@ func (s *site) backUpTo(objects *targettest.Memory) restore.Source {
 }
 
 func (s *site) restoreFrom(source restore.Source, skipsDamage bool, excluded ...*savedFile) error {
-	config := restore.Config{Source: source, Cluster: s.store, Volumes: allVolumes, SkipsDamage: skipsDamage, OnSkip: func(uint32, error) {}}
+	return s.runRestore(restore.Config{Source: source, SkipsDamage: skipsDamage}, excluded)
+}
+
+// restoreWithLostDeletes requires that the restore refuses source, and repeats it with AcceptsLostDeletes.
+func (s *site) restoreWithLostDeletes(source restore.Source, excluded ...*savedFile) error {
+	require.ErrorIs(s.t, s.restoreFrom(source, false, excluded...), restore.ErrLostDeletes)
+	return s.runRestore(restore.Config{Source: source, AcceptsLostDeletes: true}, excluded)
+}
+
+func (s *site) runRestore(config restore.Config, excluded []*savedFile) error {
+	config.Cluster, config.Volumes, config.OnSkip = s.store, allVolumes, func(uint32, error) {}
 	for _, file := range excluded {
 		id, err := fileid.ParseAny(file.ID)
 		require.NoError(s.t, err)
 		config.ExcludedIDs, file.isDeleted = append(config.ExcludedIDs, id), true
 	}
-	config.AcceptsLostDeletes = true
 	isFinished, err := restore.Run(s.t.Context(), config)
 	require.Equal(s.t, err == nil, isFinished, "%v", err)
 	return err

@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -22,6 +24,7 @@ func TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne(t *testing.T) {
 	paused.expectStatus(http.StatusOK, "PUT", "/photos/kept", []byte("first"))
 
 	cluster.Pause(c.Gateways[0])
+	pauseTime := time.Now()
 	var connections []net.Conn
 	for method, target := range map[string]string{"PUT": "/photos/deleted", "DELETE": "/photos/kept"} {
 		request, err := paused.NewRequest(t.Context(), method, target, nil)
@@ -37,9 +40,11 @@ func TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne(t *testing.T) {
 	running.expectStatus(http.StatusNoContent, "DELETE", "/photos/deleted", nil)
 	running.expectStatus(http.StatusOK, "PUT", "/photos/kept", []byte("second"))
 	cluster.Resume(c.Gateways[0])
+	// This is the requestTimeout of package admission, less the resolution of the age of a socket's data.
+	const minResetAge = timeouts.Promised - timeouts.Request - 60*time.Millisecond
 	for _, connection := range connections {
 		response, err := io.ReadAll(connection)
-		if errors.Is(err, syscall.ECONNRESET) && len(response) == 0 {
+		if errors.Is(err, syscall.ECONNRESET) && len(response) == 0 && time.Since(pauseTime) >= minResetAge {
 			continue // After a long pause, the gateway refuses a closed connection before it parses the request.
 		}
 		require.NoError(t, err)
