@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
@@ -36,6 +37,28 @@ func TestFilesOfAWaivedImportVolumeKeepTheirSourceUntilTheyAreDeleted(t *testing
 	}
 	require.Contains(t, runPass(), `"isRemovable":true`)
 	s.requireAbsent(lost)
+}
+
+func TestSourceIsRemovableAfterDeletesHaveEmptiedAnImportVolume(t *testing.T) {
+	s, directory := startSite(t), t.TempDir()
+	old, deleted := oldvolume.Create(t, directory, 1, oldvolume.Options{}), newNeedle(1, 1)
+	runPass := func() string { return string(s.RunCommand("import", "--source-stopped", "--json", directory)) }
+	for _, needle := range []fileid.Needle{deleted, newNeedle(1, 2)} {
+		old.Put(oldvolume.File{Key: needle.Key, Cookie: needle.Cookie, Content: []byte("content")})
+		require.Contains(t, runPass(), `"isRemovable":true`)
+		s.sealParts(1)
+	}
+	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+deleted.String())
+	cluster.WaitUntil(t, waitTimeout, "the empty import volume is dropped", func() bool { return len(s.lookUpImport(1).Parts) == 1 })
+
+	output := runPass()
+	const title = "A pass cannot tell a lost import volume from one whose files were all deleted"
+	knownbug.ExpectFailure(t, title, "does not contain", func(t require.TestingT) {
+		require.Contains(t, output, `"isRemovable":true`)
+	})
+	require.Contains(t, output, deleted.String())
+	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+deleted.String())
+	require.Contains(t, runPass(), `"isRemovable":true`)
 }
 
 func TestPassCopiesTheFilesOfALostImportVolumeAgain(t *testing.T) {

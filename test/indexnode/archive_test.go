@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/indexnode"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
@@ -68,6 +69,55 @@ func TestCopiesFromBeforeAnArchivedWriteNeverServe(t *testing.T) {
 				s.requireRefusal(5 * time.Second)
 				require.Contains(t, s.joinProblems(), "the archive has command")
 			})
+		})
+	}
+}
+
+// unprovenArchive names and reads the unavailable file, as clusterfiles.UnprovenArchive does if a replica has a copy.
+type unprovenArchive struct{ nodeArchive }
+
+func (a unprovenArchive) ListFiles(ctx context.Context) ([]archive.File, error) {
+	files, err := a.nodeArchive.ListFiles(ctx)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index, file := range files {
+		files[index] = a.files[file.ID.MAC]
+		files[index].Err = file.Err
+	}
+	return files, err
+}
+
+func (a unprovenArchive) ReadFile(_ context.Context, id fileid.ID) ([]byte, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.contents[id.MAC], nil
+}
+
+func TestRestartedIndexServesBesideAnUndecidedArchiveFile(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
+			bucketID := s.client.createBucket(t)
+			time.Sleep(archiveDelay)
+			copies := s.copyDisks()
+			s.requireArchivedWithin(archiveDelay, s.putObject(bucketID, "photo"))
+			if !isRolledBack {
+				copies = s.copyDisks()
+			}
+			files, err := s.storage.ListFiles(t.Context())
+			require.NoError(t, err)
+			s.storage.setFaults(storageFaults{unavailableMAC: files[len(files)-1].ID.MAC})
+			for index, h := range s.hosts {
+				h.config.ComparedArchive = unprovenArchive{nodeArchive{s.storage, index}}
+			}
+			s.restartOnDisks(copies)
+			if isRolledBack {
+				s.requireRefusal(10 * time.Second)
+				require.Contains(t, s.joinProblems(), "the archive has command")
+				return
+			}
+			time.Sleep(time.Minute)
+			require.NoError(t, s.hosts[0].node.CheckReady(t.Context()))
+			require.Len(t, s.client.listValues(t, bucketID, ""), 1)
 		})
 	}
 }
