@@ -65,6 +65,9 @@ func (s *simulation) getExpiryTime() (now time.Time, isLate bool, _ error) {
 		return now, false, err
 	}
 	now = time.UnixMilli(names.GetExpiryTimeMs(current.State))
+	if lag, maxLag := time.Since(now), s.getMaxOutageDuration()+maxExpiryLag; lag > maxLag {
+		return now, false, fmt.Errorf("the index's expiry clock trails the real time by %v, expected at most %v", lag, maxLag)
+	}
 	return now, s.maxSeverity > tolerated && time.UnixMilli(current.State.TimeMs).Sub(now) > maxExpiryLag, nil
 }
 

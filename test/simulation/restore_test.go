@@ -109,7 +109,7 @@ func (s *simulation) restoreUnderFaults(backup *checkedBackup) (hasFoundDamage b
 		defer cancel()
 		var hasFinished bool
 		s.runUnlocked(func() {
-			hasFinished, err = restore.Run(ctx, restore.Config{Source: source, Cluster: s.goClient, Volumes: allVolumes, AcceptsLostDeletes: true})
+			hasFinished, err = restore.Run(ctx, restore.Config{Source: source, Cluster: s.goClient, Volumes: allVolumes})
 		})
 		s.logf("the restore returned %t, %v", hasFinished, err)
 		if reportsDamage(err) {

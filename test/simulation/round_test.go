@@ -19,7 +19,8 @@ const convergenceTimeout = 4 * time.Minute
 
 // round is a period of faults under load, and the convergence after it.
 type round struct {
-	severity severity
+	severity  severity
+	startTime time.Duration
 	// victims are a minority of the metadata nodes and one volume server. Destructive faults, and all
 	// faults of a tolerated round, strike only these. So one of two disks that synced a request keeps it.
 	victims []*machine
@@ -60,7 +61,7 @@ func (s *simulation) runRound(index int) {
 	if first.isLasting {
 		s.round.severity = transient
 	}
-	s.maxSeverity = max(s.maxSeverity, s.round.severity)
+	s.maxSeverity, s.round.startTime = max(s.maxSeverity, s.round.severity), harness.GetElapsed()
 	maxSeverity := s.round.severity
 	if maxSeverity == disaster {
 		maxSeverity = transient
@@ -111,6 +112,19 @@ func (s *simulation) runRound(index int) {
 		}
 	}
 	s.trimFiles()
+	s.maxOutageDuration = s.getMaxOutageDuration()
+}
+
+// getMaxOutageDuration bounds the total time that the outages so far have taken, or that a restore has undone.
+func (s *simulation) getMaxOutageDuration() time.Duration {
+	switch s.round.severity {
+	case tolerated:
+		return s.maxOutageDuration
+	case disaster:
+		return harness.GetElapsed()
+	default:
+		return s.maxOutageDuration + harness.GetElapsed() - s.round.startTime
+	}
 }
 
 func (s *simulation) injectFault(f fault) {

@@ -40,7 +40,9 @@ type simulation struct {
 	round       *round
 	// maxSeverity is that of all rounds so far.
 	maxSeverity severity
-	old         *oldCluster // nil before the first import.
+	// maxOutageDuration is the total duration of the finished rounds that were not tolerated.
+	maxOutageDuration time.Duration
+	old               *oldCluster // nil before the first import.
 	// trace digests every answer and fault with its time.
 	trace     hash.Hash64
 	hasFailed bool
