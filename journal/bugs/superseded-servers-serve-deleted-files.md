@@ -14,6 +14,11 @@ Once, repair recreated the index replicas, and `admin confirm-stopped` was run w
 3. A peer that knows the same replica set records the replica's token, and passes on its own remaining wait. So a rolling restart or a move delays no delete.
 4. Each report has the tokens that its replica knows, and a read fails if one of them exceeds that of another reporter. The log does not send the new tokens of a sealed volume, so the set's fingerprint cannot have them.
 
+5. From cluster version 5 on, a registration records the process's lease, and raises the cluster's maximum. A replica waits in step 2 for the longer of that maximum and its own lease, also without `outage-reads`.
+   A metadata node lowers the maximum once no registered process has had so long a lease for its duration and a sixteenth, so the wait ends for a cluster that turns the setting off.
+
+The recorded lease is at most an hour. Otherwise one mistyped setting would block deletes after every power loss for as long as it says, and correcting it would not help.
+
 Our first version of step 3 passed on only a wait that had ended. On real processes, the wait of recreated index replicas then started again after 30 s, and no delete got 202 within a minute.
 
 ## What the simulation showed
@@ -35,8 +40,8 @@ The originals resumed at 117.7 s, with 7 s of the lease used by either clock, an
 | Case | Why |
 |---|---|
 | Both clocks of every original fail together | See below |
-| The lease is 0 | The operator has chosen reads of any length. The argument below then needs no suspension |
-| The successors have a shorter lease, or no `outage-reads` | They know only their own settings. The log could record those of every process, but a rebuild would lose the absent servers'. Not tried |
+| The lease is 0 | The operator has chosen reads of any length. The argument below then needs no suspension. A record of that lease could only make the successors wait forever, also after an ordinary power loss, so it counts as none |
+| The successors have a shorter lease or no `outage-reads`, and the log lacks the originals' lease | A rebuild starts without the record, and only the servers that register restore it. The originals may also have lost the log before they could register at cluster version 5, or have a lease above an hour. A rebuild could read the maximum from the catalogs, which have that of each volume's last epoch; not tried |
 
 A fence at the shards, which refuses a replica that their log has removed, was not built: the lease covers its one case. In the model of `TestEachDefenseOfOutageReadsFailsWithinTheFaultModel` it fails
 in a partition that leaves the shards with the old replicas, and full replicas and cached files need no shard at all.
@@ -52,7 +57,7 @@ Take any protocol in which the replicas of a volume, cut off from the log, answe
 The delete gets 202 in the third, since deletes are promised after a power loss. The copies and the metadata nodes see the same in the second, so it gets 202 there too.
 The originals see the same in the first and the second, so R gets 200 after that 202. Only a bound on clocks, an identity of hosts that no copy shares, or an operator's true statement after every power loss separates the executions, and each is a new assumption.
 
-**Tests.** `TestSupersededServersServeNoDeletedFile`, and those of `test/fencing/outage_lease_test.go`. `TestSupersededServersWithoutALeaseServeNoDeletedFile` and `TestSuccessorsWithOtherSettingsWaitForTheLease` are expected to fail.
+**Tests.** `TestSupersededServersServeNoDeletedFile`, and those of `test/fencing/outage_lease_test.go`. `TestSupersededServersWithoutALeaseServeNoDeletedFile` and `TestSuccessorsWithOtherSettingsWaitForTheLeaseAfterARebuild` are expected to fail.
 
 **Cost.** By default, every read gets 503 while the metadata nodes have no majority, or while its server cannot reach them. With the setting, those reads end after 5 minutes, and deletes get 503 for 5 minutes and 19 s after all replicas
-of their volume have restarted at once. Each server then makes one more barrier a second. A normal read is unchanged; its speed was not measured.
+of their volume have restarted at once. That wait lasts for one more lease after the setting is turned off, and applies to all servers if one has the setting. Each server then makes one more barrier a second. A normal read is unchanged; its speed was not measured.

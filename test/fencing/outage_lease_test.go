@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
@@ -63,19 +64,129 @@ func TestSupersededServersWithALeaseServeNoDeletedFile(t *testing.T) {
 	}
 }
 
-func TestSuccessorsWithOtherSettingsWaitForTheLease(t *testing.T) {
-	skipWithDefaultReads(t)
-	editConfig := func(config *volumeserver.Config) {
-		config.OutageReads, config.OutageReadLease = config.Address <= "v3:1", outageReadLease
+// successorSettings each make a server hold a shorter lease than outageReadLease, or none.
+var successorSettings = map[string]func(*volumeserver.Config){
+	"no outage-reads": disableOutageReads,
+	"a shorter lease": func(config *volumeserver.Config) { config.OutageReadLease = outageReadLease / 4 },
+	"a lease of 0":    func(config *volumeserver.Config) { config.OutageReadLease = 0 },
+}
+
+func disableOutageReads(config *volumeserver.Config) { config.OutageReads = false }
+
+// requireNoDeletedFileAtOriginals supersedes the running servers with servers that have the settings of editConfig.
+func (c *cluster) requireNoDeletedFileAtOriginals(id, supersedingDelete string, editConfig func(*volumeserver.Config)) {
+	originals := c.listServers()
+	c.cutFromMetadata(originals...)
+	c.expectEverywhere(http.StatusOK, id, id)
+	c.options.editServerConfig = editConfig
+	supersedingDeletes[supersedingDelete](c, originals, func(s *server) { c.waitUntilDeleted(s, id) })
+	for range 5 { // The first reads use the connections to the copies.
+		require.Equal(c.t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, c.listStatuses(id, originals...))
 	}
-	simulateWith(t, 1, threeServers, options{editServerConfig: editConfig}, func(c *cluster, originals []*server) {
+}
+
+func TestSuccessorsWithOtherSettingsWaitForTheLease(t *testing.T) {
+	for settings, editConfig := range successorSettings {
+		for supersedingDelete := range supersedingDeletes {
+			t.Run(settings+"/"+supersedingDelete, func(t *testing.T) {
+				simulateWithLease(t, threeServers, func(c *cluster, _ []*server) {
+					c.requireNoDeletedFileAtOriginals(c.saveFiles(1)[0], supersedingDelete, editConfig)
+				})
+			})
+		}
+	}
+}
+
+func TestSuccessorsWaitForALeaseThatWasRegisteredBeforeTheFinalize(t *testing.T) {
+	skipWithDefaultReads(t)
+	options := options{bootstrap: newVersionBootstrap(t, version.Cluster4), editServerConfig: enableLease}
+	simulateWith(t, 1, threeServers, options, func(c *cluster, _ []*server) {
 		id := c.saveFiles(1)[0]
+		c.finalizeMigration()
+		time.Sleep(3 * time.Second)
+		c.requireNoDeletedFileAtOriginals(id, "a false confirm-stopped", disableOutageReads)
+	})
+}
+
+func TestSuccessorsWaitForTheLeaseOfServersThatTookPartInARebuild(t *testing.T) {
+	simulateWithLease(t, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		c.rebuildFromRunningServers()
+		time.Sleep(5 * time.Second)
+		c.requireNoDeletedFileAtOriginals(id, "a false confirm-stopped", disableOutageReads)
+	})
+}
+
+func TestSuccessorsWithOtherSettingsWaitForTheLeaseAfterARebuild(t *testing.T) {
+	simulateWithLease(t, threeServers, func(c *cluster, originals []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(time.Second)
 		c.cutFromMetadata(originals...)
-		supersedingDeletes["a false confirm-stopped"](c, originals, func(s *server) { c.waitUntilDeleted(s, id) })
-		statuses := c.listStatuses(id, originals...)
+		c.options.editServerConfig = disableOutageReads
+		c.wipeMetadataNodes(0, 1, 2)
+		var clones []*server
+		for _, original := range originals {
+			clones = append(clones, c.start(original.address, original.copyDisks()...))
+			c.network.closeConnections(original.endpoint)
+		}
+		c.cutFromMetadata(originals...)
+		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
+		_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
+		require.NoError(c.t, err)
+		time.Sleep(time.Second)
+		for index := range c.metadataNodes {
+			c.startMetadataNode(index, c.powerOffMetadataNode(index))
+			c.cutFromMetadata(originals...)
+		}
+		for index, clone := range clones {
+			clones[index] = c.start(clone.address, c.powerOff(clone)...)
+		}
+		c.waitUntilDeleted(clones[0], id)
+		for index, original := range originals {
+			c.powerOff(clones[index])
+			c.network.restoreListener(original.endpoint)
+		}
+		var statuses []int
+		for range 5 { // The first reads use the connections to the copies.
+			statuses = append(statuses, c.listStatuses(id, originals...)...)
+		}
 		knownbug.ExpectFailure(c.t, "With `outage-reads`, superseded servers can serve deleted files", `should not contain 200`, func(t require.TestingT) {
 			require.NotContains(t, statuses, http.StatusOK)
 		})
+	})
+}
+
+func TestDeletesWaitForNoLeaseOnceOutageReadsAreOff(t *testing.T) {
+	simulateWithLease(t, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveFiles(3)
+		c.options.editServerConfig = disableOutageReads
+		for index, s := range servers {
+			servers[index] = c.startReady(s.address, c.powerOff(s)...)
+			time.Sleep(time.Second)
+		}
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[2], ids[0], "")
+
+		time.Sleep(outageReadLease / 2)
+		c.restartSite()
+		c.waitUntilReady(c.listServers()...)
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, c.listServers()[0], ids[1], ""), "outage-read-lease expires in")
+
+		time.Sleep(outageReadLease + 5*time.Second)
+		c.restartSite()
+		c.waitUntilReady(c.listServers()...)
+		c.expect(http.StatusAccepted, http.MethodDelete, c.listServers()[0], ids[2], "")
+	})
+}
+
+func TestSuccessorsWaitForAtMostAnHourOfAnotherLease(t *testing.T) {
+	skipWithDefaultReads(t)
+	editConfig := func(config *volumeserver.Config) { config.OutageReadLease = 1000 * time.Hour }
+	simulateWith(t, 1, threeServers, options{editServerConfig: editConfig}, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		c.options.editServerConfig = enableLease
+		c.restartSite()
+		c.waitUntilReady(c.listServers()...)
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, c.listServers()[0], id, ""), "outage-read-lease expires in 1h3m")
 	})
 }
 

@@ -31,8 +31,11 @@ type Membership struct {
 	Slot uint64 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The addresses of the last settled replica set. Empty once the change is settled.
 	FormerAddresses []string `protobuf:"bytes,2,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in a Volume, from cluster version 5 on: the longest lease that a registered or superseded process of the cluster
+	// may hold. It changes without the volume's epoch. Unless it is 0, the Membership is present even if there was no change.
+	MaxOutageReadLeaseNanoseconds int64 `protobuf:"varint,3,opt,name=max_outage_read_lease_nanoseconds,json=maxOutageReadLeaseNanoseconds,proto3" json:"max_outage_read_lease_nanoseconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -77,6 +80,13 @@ func (x *Membership) GetFormerAddresses() []string {
 		return x.FormerAddresses
 	}
 	return nil
+}
+
+func (x *Membership) GetMaxOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.MaxOutageReadLeaseNanoseconds
+	}
+	return 0
 }
 
 // DeleteCoordinator is a replica that has recorded its intent to delete a file. Replica 0 is none.
@@ -736,11 +746,12 @@ var File_internal_cluster_protocol_peer_reads_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_peer_reads_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/protocol/peer_reads.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"K\n" +
+	"*internal/cluster/protocol/peer_reads.proto\x12\x0fsmalti.protocol\x1a%internal/cluster/protocol/guard.proto\"\x95\x01\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12)\n" +
-	"\x10former_addresses\x18\x02 \x03(\tR\x0fformerAddresses\"C\n" +
+	"\x10former_addresses\x18\x02 \x03(\tR\x0fformerAddresses\x12H\n" +
+	"!max_outage_read_lease_nanoseconds\x18\x03 \x01(\x03R\x1dmaxOutageReadLeaseNanoseconds\"C\n" +
 	"\x11DeleteCoordinator\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"L\n" +

@@ -50,6 +50,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.FormerAddresses) > 0 {
 		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerAddresses[iNdEx])
@@ -711,6 +716,9 @@ func (m *Membership) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOutageReadLeaseNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1021,6 +1029,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2586,6 +2613,25 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FormerAddresses = append(m.FormerAddresses, stringValue)
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,9 +85,11 @@ type DiskOffer struct {
 	// The last generation has had a grant. It does not take the disk back from another.
 	WasGranted bool `protobuf:"varint,3,opt,name=was_granted,json=wasGranted,proto3" json:"was_granted,omitempty"`
 	// The incarnation, recovery_count and loss_epoch that the disk has stored. It is absent for a new disk, and from release 0.3.0.
-	Position      *history.Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *history.Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// The outage-read-lease of the process, up to an hour, or 0 without outage-reads. Ignored before cluster version 5.
+	OutageReadLeaseNanoseconds int64 `protobuf:"varint,5,opt,name=outage_read_lease_nanoseconds,json=outageReadLeaseNanoseconds,proto3" json:"outage_read_lease_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *DiskOffer) Reset() {
@@ -148,6 +150,13 @@ func (x *DiskOffer) GetPosition() *history.Position {
 	return nil
 }
 
+func (x *DiskOffer) GetOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.OutageReadLeaseNanoseconds
+	}
+	return 0
+}
+
 // DiskGrant lets one generation of a disk act as its replicas.
 type DiskGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -157,9 +166,11 @@ type DiskGrant struct {
 	// The last slot at which a registration found the disk to be an outdated copy, or 0.
 	DivergenceSlot uint64 `protobuf:"varint,3,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
 	// A new disk starts with this Position.loss_epoch.
-	MinLossEpoch  uint64 `protobuf:"varint,4,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinLossEpoch uint64 `protobuf:"varint,4,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
+	// That of the DiskOffer, if the metadata has recorded it.
+	OutageReadLeaseNanoseconds int64 `protobuf:"varint,5,opt,name=outage_read_lease_nanoseconds,json=outageReadLeaseNanoseconds,proto3" json:"outage_read_lease_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *DiskGrant) Reset() {
@@ -216,6 +227,13 @@ func (x *DiskGrant) GetDivergenceSlot() uint64 {
 func (x *DiskGrant) GetMinLossEpoch() uint64 {
 	if x != nil {
 		return x.MinLossEpoch
+	}
+	return 0
+}
+
+func (x *DiskGrant) GetOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.OutageReadLeaseNanoseconds
 	}
 	return 0
 }
@@ -384,18 +402,20 @@ var File_internal_cluster_protocol_registration_proto protoreflect.FileDescripto
 
 const file_internal_cluster_protocol_registration_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/registration.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\"\x98\x01\n" +
+	",internal/cluster/protocol/registration.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\"\xdb\x01\n" +
 	"\tDiskOffer\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\x06R\vgenerations\x12\x1f\n" +
 	"\vwas_granted\x18\x03 \x01(\bR\n" +
 	"wasGranted\x124\n" +
-	"\bposition\x18\x04 \x01(\v2\x18.smalti.history.PositionR\bposition\"\x84\x01\n" +
+	"\bposition\x18\x04 \x01(\v2\x18.smalti.history.PositionR\bposition\x12A\n" +
+	"\x1doutage_read_lease_nanoseconds\x18\x05 \x01(\x03R\x1aoutageReadLeaseNanoseconds\"\xc7\x01\n" +
 	"\tDiskGrant\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x03 \x01(\x04R\x0edivergenceSlot\x12$\n" +
-	"\x0emin_loss_epoch\x18\x04 \x01(\x04R\fminLossEpoch\"V\n" +
+	"\x0emin_loss_epoch\x18\x04 \x01(\x04R\fminLossEpoch\x12A\n" +
+	"\x1doutage_read_lease_nanoseconds\x18\x05 \x01(\x03R\x1aoutageReadLeaseNanoseconds\"V\n" +
 	"\n" +
 	"FencedDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x124\n" +

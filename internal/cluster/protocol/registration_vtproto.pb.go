@@ -52,6 +52,11 @@ func (m *DiskOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Position != nil {
 		if vtmsg, ok := interface{}(m.Position).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -131,6 +136,11 @@ func (m *DiskGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MinLossEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinLossEpoch))
@@ -318,6 +328,9 @@ func (m *DiskOffer) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageReadLeaseNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -339,6 +352,9 @@ func (m *DiskGrant) SizeVT() (n int) {
 	}
 	if m.MinLossEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinLossEpoch))
+	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageReadLeaseNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -550,6 +566,25 @@ func (m *DiskOffer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -664,6 +699,25 @@ func (m *DiskGrant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1133,6 +1187,25 @@ func (m *DiskOffer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1247,6 +1320,25 @@ func (m *DiskGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

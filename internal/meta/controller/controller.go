@@ -106,12 +106,13 @@ type Controller struct {
 	restartDrainRounds atomic.Int64
 
 	// Only Run's goroutine uses the remaining fields.
-	roundCount int
-	ages       ageTracker
-	failures   compactionFailures
-	drops      dropChecks
-	retired    *retiredChecks
-	lastRound  roundInputs
+	roundCount  int
+	ages        ageTracker
+	failures    compactionFailures
+	drops       dropChecks
+	retired     *retiredChecks
+	lastRound   roundInputs
+	leaseExpiry leaseExpiry
 }
 
 // roundInputs are the inputs of a round whose changes no event announces.
@@ -276,6 +277,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.expireFiles(ctx)
 	c.expireMaintenance(ctx)
 	c.recordSilentDisks(ctx)
+	c.lowerOutageReadLease(ctx)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))

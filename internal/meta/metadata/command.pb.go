@@ -90,7 +90,7 @@ func (x ConfigureServer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConfigureServer_Action.Descriptor instead.
 func (ConfigureServer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type VolumeChange_Action int32
@@ -198,7 +198,7 @@ func (x VolumeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VolumeChange_Action.Descriptor instead.
 func (VolumeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type DeclareLoss_Step int32
@@ -253,7 +253,7 @@ func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeclareLoss_Step.Descriptor instead.
 func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type GroupChange_Action int32
@@ -307,7 +307,7 @@ func (x GroupChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Action.Descriptor instead.
 func (GroupChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
@@ -332,6 +332,7 @@ type Command struct {
 	//	*Command_ChangeImport
 	//	*Command_DeclareLoss
 	//	*Command_SettleMembership
+	//	*Command_LowerOutageReadLease
 	//	*Command_ConfigureCollection
 	//	*Command_FinishStripe
 	//	*Command_ChangeGroups
@@ -524,6 +525,15 @@ func (x *Command) GetSettleMembership() *SettleMembership {
 	return nil
 }
 
+func (x *Command) GetLowerOutageReadLease() *LowerOutageReadLease {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LowerOutageReadLease); ok {
+			return x.LowerOutageReadLease
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetConfigureCollection() *ConfigureCollection {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ConfigureCollection); ok {
@@ -648,6 +658,10 @@ type Command_SettleMembership struct {
 	SettleMembership *SettleMembership `protobuf:"bytes,62,opt,name=settle_membership,json=settleMembership,proto3,oneof"`
 }
 
+type Command_LowerOutageReadLease struct {
+	LowerOutageReadLease *LowerOutageReadLease `protobuf:"bytes,63,opt,name=lower_outage_read_lease,json=lowerOutageReadLease,proto3,oneof"`
+}
+
 type Command_ConfigureCollection struct {
 	ConfigureCollection *ConfigureCollection `protobuf:"bytes,50,opt,name=configure_collection,json=configureCollection,proto3,oneof"`
 }
@@ -703,6 +717,8 @@ func (*Command_ChangeImport) isCommand_Kind() {}
 func (*Command_DeclareLoss) isCommand_Kind() {}
 
 func (*Command_SettleMembership) isCommand_Kind() {}
+
+func (*Command_LowerOutageReadLease) isCommand_Kind() {}
 
 func (*Command_ConfigureCollection) isCommand_Kind() {}
 
@@ -762,6 +778,60 @@ func (x *SettleMembership) GetServers() []*ServerCursor {
 	return nil
 }
 
+// LowerOutageReadLease states that every longer lease has expired. It has no effect if a server
+// has registered after last_registration. It needs cluster version 5, and its result is nil.
+type LowerOutageReadLease struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	LeaseNanoseconds int64                  `protobuf:"varint,1,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
+	LastRegistration uint64                 `protobuf:"varint,2,opt,name=last_registration,json=lastRegistration,proto3" json:"last_registration,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LowerOutageReadLease) Reset() {
+	*x = LowerOutageReadLease{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LowerOutageReadLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LowerOutageReadLease) ProtoMessage() {}
+
+func (x *LowerOutageReadLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LowerOutageReadLease.ProtoReflect.Descriptor instead.
+func (*LowerOutageReadLease) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LowerOutageReadLease) GetLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.LeaseNanoseconds
+	}
+	return 0
+}
+
+func (x *LowerOutageReadLease) GetLastRegistration() uint64 {
+	if x != nil {
+		return x.LastRegistration
+	}
+	return 0
+}
+
 // ServerCursor states that no process at address has applied less of the log than up to cursor.
 type ServerCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +843,7 @@ type ServerCursor struct {
 
 func (x *ServerCursor) Reset() {
 	*x = ServerCursor{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *ServerCursor) String() string {
 func (*ServerCursor) ProtoMessage() {}
 
 func (x *ServerCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *ServerCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCursor.ProtoReflect.Descriptor instead.
 func (*ServerCursor) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServerCursor) GetAddress() string {
@@ -830,7 +900,7 @@ type CommitFiles struct {
 
 func (x *CommitFiles) Reset() {
 	*x = CommitFiles{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +912,7 @@ func (x *CommitFiles) String() string {
 func (*CommitFiles) ProtoMessage() {}
 
 func (x *CommitFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +925,7 @@ func (x *CommitFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitFiles.ProtoReflect.Descriptor instead.
 func (*CommitFiles) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitFiles) GetVolumes() []uint32 {
@@ -905,7 +975,7 @@ type DeleteFiles struct {
 
 func (x *DeleteFiles) Reset() {
 	*x = DeleteFiles{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +987,7 @@ func (x *DeleteFiles) String() string {
 func (*DeleteFiles) ProtoMessage() {}
 
 func (x *DeleteFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1000,7 @@ func (x *DeleteFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFiles.ProtoReflect.Descriptor instead.
 func (*DeleteFiles) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteFiles) GetVolumes() []uint32 {
@@ -967,7 +1037,7 @@ type ReportHeld struct {
 
 func (x *ReportHeld) Reset() {
 	*x = ReportHeld{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1049,7 @@ func (x *ReportHeld) String() string {
 func (*ReportHeld) ProtoMessage() {}
 
 func (x *ReportHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1062,7 @@ func (x *ReportHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportHeld.ProtoReflect.Descriptor instead.
 func (*ReportHeld) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportHeld) GetReplicas() []*protocol.HeldKeys {
@@ -1019,7 +1089,7 @@ type ReplicaName struct {
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1101,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1114,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaName) GetVolume() uint32 {
@@ -1072,7 +1142,7 @@ type Heartbeats struct {
 
 func (x *Heartbeats) Reset() {
 	*x = Heartbeats{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1154,7 @@ func (x *Heartbeats) String() string {
 func (*Heartbeats) ProtoMessage() {}
 
 func (x *Heartbeats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1167,7 @@ func (x *Heartbeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeats.ProtoReflect.Descriptor instead.
 func (*Heartbeats) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeats) GetHeartbeats() []*protocol.HeartbeatRequest {
@@ -1118,7 +1188,7 @@ type RegisterServer struct {
 
 func (x *RegisterServer) Reset() {
 	*x = RegisterServer{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1200,7 @@ func (x *RegisterServer) String() string {
 func (*RegisterServer) ProtoMessage() {}
 
 func (x *RegisterServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1213,7 @@ func (x *RegisterServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterServer.ProtoReflect.Descriptor instead.
 func (*RegisterServer) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterServer) GetRequest() *protocol.RegisterRequest {
@@ -1170,7 +1240,7 @@ type ConfigureServer struct {
 
 func (x *ConfigureServer) Reset() {
 	*x = ConfigureServer{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1252,7 @@ func (x *ConfigureServer) String() string {
 func (*ConfigureServer) ProtoMessage() {}
 
 func (x *ConfigureServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1265,7 @@ func (x *ConfigureServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureServer.ProtoReflect.Descriptor instead.
 func (*ConfigureServer) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfigureServer) GetAction() ConfigureServer_Action {
@@ -1252,7 +1322,7 @@ type SilentDiskChange struct {
 
 func (x *SilentDiskChange) Reset() {
 	*x = SilentDiskChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1334,7 @@ func (x *SilentDiskChange) String() string {
 func (*SilentDiskChange) ProtoMessage() {}
 
 func (x *SilentDiskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1347,7 @@ func (x *SilentDiskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentDiskChange.ProtoReflect.Descriptor instead.
 func (*SilentDiskChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SilentDiskChange) GetServer() uint32 {
@@ -1314,7 +1384,7 @@ type CreateVolumes struct {
 
 func (x *CreateVolumes) Reset() {
 	*x = CreateVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1396,7 @@ func (x *CreateVolumes) String() string {
 func (*CreateVolumes) ProtoMessage() {}
 
 func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1409,7 @@ func (x *CreateVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumes.ProtoReflect.Descriptor instead.
 func (*CreateVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateVolumes) GetExpectedNextVolume() uint32 {
@@ -1369,7 +1439,7 @@ type NewVolume struct {
 
 func (x *NewVolume) Reset() {
 	*x = NewVolume{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1451,7 @@ func (x *NewVolume) String() string {
 func (*NewVolume) ProtoMessage() {}
 
 func (x *NewVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1464,7 @@ func (x *NewVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewVolume.ProtoReflect.Descriptor instead.
 func (*NewVolume) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NewVolume) GetSecret() []byte {
@@ -1440,7 +1510,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1522,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1535,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Placement) GetServer() uint32 {
@@ -1510,7 +1580,7 @@ type GrantKeyRanges struct {
 
 func (x *GrantKeyRanges) Reset() {
 	*x = GrantKeyRanges{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1592,7 @@ func (x *GrantKeyRanges) String() string {
 func (*GrantKeyRanges) ProtoMessage() {}
 
 func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1605,7 @@ func (x *GrantKeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantKeyRanges.ProtoReflect.Descriptor instead.
 func (*GrantKeyRanges) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GrantKeyRanges) GetRequests() []*KeyRequest {
@@ -1571,7 +1641,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1653,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[15]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1666,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyRequest) GetVolume() uint32 {
@@ -1635,7 +1705,7 @@ type ChangeVolumes struct {
 
 func (x *ChangeVolumes) Reset() {
 	*x = ChangeVolumes{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1717,7 @@ func (x *ChangeVolumes) String() string {
 func (*ChangeVolumes) ProtoMessage() {}
 
 func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[16]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1730,7 @@ func (x *ChangeVolumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVolumes.ProtoReflect.Descriptor instead.
 func (*ChangeVolumes) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeVolumes) GetChanges() []*VolumeChange {
@@ -1707,7 +1777,7 @@ type VolumeChange struct {
 
 func (x *VolumeChange) Reset() {
 	*x = VolumeChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1789,7 @@ func (x *VolumeChange) String() string {
 func (*VolumeChange) ProtoMessage() {}
 
 func (x *VolumeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1802,7 @@ func (x *VolumeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeChange.ProtoReflect.Descriptor instead.
 func (*VolumeChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VolumeChange) GetAction() VolumeChange_Action {
@@ -1851,7 +1921,7 @@ type ConfigureCluster struct {
 
 func (x *ConfigureCluster) Reset() {
 	*x = ConfigureCluster{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1933,7 @@ func (x *ConfigureCluster) String() string {
 func (*ConfigureCluster) ProtoMessage() {}
 
 func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[18]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1946,7 @@ func (x *ConfigureCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCluster.ProtoReflect.Descriptor instead.
 func (*ConfigureCluster) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigureCluster) GetCompactionPaused() bool {
@@ -1938,7 +2008,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2020,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[19]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2033,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaiseVersion) GetClusterVersion() uint32 {
@@ -2006,7 +2076,7 @@ type ConfigureImports struct {
 
 func (x *ConfigureImports) Reset() {
 	*x = ConfigureImports{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2088,7 @@ func (x *ConfigureImports) String() string {
 func (*ConfigureImports) ProtoMessage() {}
 
 func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2101,7 @@ func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureImports.ProtoReflect.Descriptor instead.
 func (*ConfigureImports) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigureImports) GetRequest() *protocol.ConfigureImportsRequest {
@@ -2060,7 +2130,7 @@ type ConfigureCollection struct {
 
 func (x *ConfigureCollection) Reset() {
 	*x = ConfigureCollection{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2142,7 @@ func (x *ConfigureCollection) String() string {
 func (*ConfigureCollection) ProtoMessage() {}
 
 func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[21]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2155,7 @@ func (x *ConfigureCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureCollection.ProtoReflect.Descriptor instead.
 func (*ConfigureCollection) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfigureCollection) GetRequest() *protocol.ConfigureCollectionRequest {
@@ -2114,7 +2184,7 @@ type ChangeImport struct {
 
 func (x *ChangeImport) Reset() {
 	*x = ChangeImport{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2196,7 @@ func (x *ChangeImport) String() string {
 func (*ChangeImport) ProtoMessage() {}
 
 func (x *ChangeImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[22]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2209,7 @@ func (x *ChangeImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeImport.ProtoReflect.Descriptor instead.
 func (*ChangeImport) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeImport) GetRequest() *protocol.ChangeImportRequest {
@@ -2166,7 +2236,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2248,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[23]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2261,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordBackup) GetRecord() *protocol.BackupRecord {
@@ -2213,7 +2283,7 @@ type ChangeRestore struct {
 
 func (x *ChangeRestore) Reset() {
 	*x = ChangeRestore{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2295,7 @@ func (x *ChangeRestore) String() string {
 func (*ChangeRestore) ProtoMessage() {}
 
 func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[24]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2308,7 @@ func (x *ChangeRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRestore.ProtoReflect.Descriptor instead.
 func (*ChangeRestore) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeRestore) GetRequest() *protocol.ChangeRestoreRequest {
@@ -2269,7 +2339,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2351,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[25]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2364,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -2334,7 +2404,7 @@ type DeclareLoss struct {
 
 func (x *DeclareLoss) Reset() {
 	*x = DeclareLoss{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2416,7 @@ func (x *DeclareLoss) String() string {
 func (*DeclareLoss) ProtoMessage() {}
 
 func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[26]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2429,7 @@ func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
 func (*DeclareLoss) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeclareLoss) GetStep() DeclareLoss_Step {
@@ -2414,7 +2484,7 @@ type StripeChange struct {
 
 func (x *StripeChange) Reset() {
 	*x = StripeChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2496,7 @@ func (x *StripeChange) String() string {
 func (*StripeChange) ProtoMessage() {}
 
 func (x *StripeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[27]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2509,7 @@ func (x *StripeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeChange.ProtoReflect.Descriptor instead.
 func (*StripeChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StripeChange) GetId() []byte {
@@ -2514,7 +2584,7 @@ type FinishStripe struct {
 
 func (x *FinishStripe) Reset() {
 	*x = FinishStripe{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2596,7 @@ func (x *FinishStripe) String() string {
 func (*FinishStripe) ProtoMessage() {}
 
 func (x *FinishStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[28]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2609,7 @@ func (x *FinishStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishStripe.ProtoReflect.Descriptor instead.
 func (*FinishStripe) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishStripe) GetVolume() uint32 {
@@ -2596,7 +2666,7 @@ type ChangeGroups struct {
 
 func (x *ChangeGroups) Reset() {
 	*x = ChangeGroups{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2678,7 @@ func (x *ChangeGroups) String() string {
 func (*ChangeGroups) ProtoMessage() {}
 
 func (x *ChangeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[29]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2691,7 @@ func (x *ChangeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroups.ProtoReflect.Descriptor instead.
 func (*ChangeGroups) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeGroups) GetChanges() []*GroupChange {
@@ -2652,7 +2722,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2734,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_command_proto_msgTypes[30]
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2747,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupChange) GetAction() GroupChange_Action {
@@ -2719,7 +2789,7 @@ var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\x1a$internal/meta/metadata/guarded.proto\"\xe0\f\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\x1a$internal/meta/metadata/guarded.proto\"\xc0\r\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -2740,7 +2810,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
 	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImport\x12A\n" +
 	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLoss\x12P\n" +
-	"\x11settle_membership\x18> \x01(\v2!.smalti.metadata.SettleMembershipH\x00R\x10settleMembership\x12Y\n" +
+	"\x11settle_membership\x18> \x01(\v2!.smalti.metadata.SettleMembershipH\x00R\x10settleMembership\x12^\n" +
+	"\x17lower_outage_read_lease\x18? \x01(\v2%.smalti.metadata.LowerOutageReadLeaseH\x00R\x14lowerOutageReadLease\x12Y\n" +
 	"\x14configure_collection\x182 \x01(\v2$.smalti.metadata.ConfigureCollectionH\x00R\x13configureCollection\x12D\n" +
 	"\rfinish_stripe\x18F \x01(\v2\x1d.smalti.metadata.FinishStripeH\x00R\ffinishStripe\x12D\n" +
 	"\rchange_groups\x18G \x01(\v2\x1d.smalti.metadata.ChangeGroupsH\x00R\fchangeGroups\x12D\n" +
@@ -2749,7 +2820,10 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x0fguarded_command\x18d \x01(\v2\x1f.smalti.metadata.GuardedCommandH\x00R\x0eguardedCommandB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x10SettleMembership\x127\n" +
-	"\aservers\x18\x01 \x03(\v2\x1d.smalti.metadata.ServerCursorR\aservers\"@\n" +
+	"\aservers\x18\x01 \x03(\v2\x1d.smalti.metadata.ServerCursorR\aservers\"p\n" +
+	"\x14LowerOutageReadLease\x12+\n" +
+	"\x11lease_nanoseconds\x18\x01 \x01(\x03R\x10leaseNanoseconds\x12+\n" +
+	"\x11last_registration\x18\x02 \x01(\x04R\x10lastRegistration\"@\n" +
 	"\fServerCursor\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xac\x01\n" +
@@ -2953,7 +3027,7 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),                 // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                    // 1: smalti.metadata.VolumeChange.Action
@@ -2961,103 +3035,105 @@ var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(GroupChange_Action)(0),                     // 3: smalti.metadata.GroupChange.Action
 	(*Command)(nil),                             // 4: smalti.metadata.Command
 	(*SettleMembership)(nil),                    // 5: smalti.metadata.SettleMembership
-	(*ServerCursor)(nil),                        // 6: smalti.metadata.ServerCursor
-	(*CommitFiles)(nil),                         // 7: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),                         // 8: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                          // 9: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),                         // 10: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                          // 11: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),                      // 12: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),                     // 13: smalti.metadata.ConfigureServer
-	(*SilentDiskChange)(nil),                    // 14: smalti.metadata.SilentDiskChange
-	(*CreateVolumes)(nil),                       // 15: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                           // 16: smalti.metadata.NewVolume
-	(*Placement)(nil),                           // 17: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                      // 18: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                          // 19: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                       // 20: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                        // 21: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                    // 22: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                        // 23: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                    // 24: smalti.metadata.ConfigureImports
-	(*ConfigureCollection)(nil),                 // 25: smalti.metadata.ConfigureCollection
-	(*ChangeImport)(nil),                        // 26: smalti.metadata.ChangeImport
-	(*RecordBackup)(nil),                        // 27: smalti.metadata.RecordBackup
-	(*ChangeRestore)(nil),                       // 28: smalti.metadata.ChangeRestore
-	(*RecordRestart)(nil),                       // 29: smalti.metadata.RecordRestart
-	(*DeclareLoss)(nil),                         // 30: smalti.metadata.DeclareLoss
-	(*StripeChange)(nil),                        // 31: smalti.metadata.StripeChange
-	(*FinishStripe)(nil),                        // 32: smalti.metadata.FinishStripe
-	(*ChangeGroups)(nil),                        // 33: smalti.metadata.ChangeGroups
-	(*GroupChange)(nil),                         // 34: smalti.metadata.GroupChange
-	(*GuardedCommand)(nil),                      // 35: smalti.metadata.GuardedCommand
-	(*protocol.HeldKeys)(nil),                   // 36: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),           // 37: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),            // 38: smalti.protocol.RegisterRequest
-	(*protocol.VolumeClass)(nil),                // 39: smalti.protocol.VolumeClass
-	(*protocol.ExpiryMark)(nil),                 // 40: smalti.protocol.ExpiryMark
-	(*protocol.ConfigureImportsRequest)(nil),    // 41: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ConfigureCollectionRequest)(nil), // 42: smalti.protocol.ConfigureCollectionRequest
-	(*protocol.ChangeImportRequest)(nil),        // 43: smalti.protocol.ChangeImportRequest
-	(*protocol.BackupRecord)(nil),               // 44: smalti.protocol.BackupRecord
-	(*protocol.ChangeRestoreRequest)(nil),       // 45: smalti.protocol.ChangeRestoreRequest
+	(*LowerOutageReadLease)(nil),                // 6: smalti.metadata.LowerOutageReadLease
+	(*ServerCursor)(nil),                        // 7: smalti.metadata.ServerCursor
+	(*CommitFiles)(nil),                         // 8: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                         // 9: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                          // 10: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                         // 11: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                          // 12: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                      // 13: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                     // 14: smalti.metadata.ConfigureServer
+	(*SilentDiskChange)(nil),                    // 15: smalti.metadata.SilentDiskChange
+	(*CreateVolumes)(nil),                       // 16: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                           // 17: smalti.metadata.NewVolume
+	(*Placement)(nil),                           // 18: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                      // 19: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                          // 20: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                       // 21: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                        // 22: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                    // 23: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                        // 24: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                    // 25: smalti.metadata.ConfigureImports
+	(*ConfigureCollection)(nil),                 // 26: smalti.metadata.ConfigureCollection
+	(*ChangeImport)(nil),                        // 27: smalti.metadata.ChangeImport
+	(*RecordBackup)(nil),                        // 28: smalti.metadata.RecordBackup
+	(*ChangeRestore)(nil),                       // 29: smalti.metadata.ChangeRestore
+	(*RecordRestart)(nil),                       // 30: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                         // 31: smalti.metadata.DeclareLoss
+	(*StripeChange)(nil),                        // 32: smalti.metadata.StripeChange
+	(*FinishStripe)(nil),                        // 33: smalti.metadata.FinishStripe
+	(*ChangeGroups)(nil),                        // 34: smalti.metadata.ChangeGroups
+	(*GroupChange)(nil),                         // 35: smalti.metadata.GroupChange
+	(*GuardedCommand)(nil),                      // 36: smalti.metadata.GuardedCommand
+	(*protocol.HeldKeys)(nil),                   // 37: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),           // 38: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),            // 39: smalti.protocol.RegisterRequest
+	(*protocol.VolumeClass)(nil),                // 40: smalti.protocol.VolumeClass
+	(*protocol.ExpiryMark)(nil),                 // 41: smalti.protocol.ExpiryMark
+	(*protocol.ConfigureImportsRequest)(nil),    // 42: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ConfigureCollectionRequest)(nil), // 43: smalti.protocol.ConfigureCollectionRequest
+	(*protocol.ChangeImportRequest)(nil),        // 44: smalti.protocol.ChangeImportRequest
+	(*protocol.BackupRecord)(nil),               // 45: smalti.protocol.BackupRecord
+	(*protocol.ChangeRestoreRequest)(nil),       // 46: smalti.protocol.ChangeRestoreRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
-	7,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
-	8,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
-	9,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
-	11, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
-	12, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
-	13, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
-	15, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
-	18, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
-	20, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
-	22, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	23, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	29, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	24, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	26, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	30, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	8,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
+	9,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
+	10, // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
+	12, // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
+	13, // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
+	14, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
+	16, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
+	19, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
+	21, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
+	23, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
+	24, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	30, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	25, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	27, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	31, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
 	5,  // 15: smalti.metadata.Command.settle_membership:type_name -> smalti.metadata.SettleMembership
-	25, // 16: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
-	32, // 17: smalti.metadata.Command.finish_stripe:type_name -> smalti.metadata.FinishStripe
-	33, // 18: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
-	27, // 19: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
-	28, // 20: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
-	35, // 21: smalti.metadata.Command.guarded_command:type_name -> smalti.metadata.GuardedCommand
-	6,  // 22: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
-	36, // 23: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	10, // 24: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	37, // 25: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	38, // 26: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 27: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	14, // 28: smalti.metadata.ConfigureServer.silent_disks:type_name -> smalti.metadata.SilentDiskChange
-	16, // 29: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	17, // 30: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	39, // 31: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
-	19, // 32: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	21, // 33: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 34: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	17, // 35: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	40, // 36: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
-	31, // 37: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
-	41, // 38: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	42, // 39: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
-	43, // 40: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	16, // 41: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	44, // 42: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
-	45, // 43: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
-	16, // 44: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
-	2,  // 45: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
-	17, // 46: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
-	34, // 47: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
-	3,  // 48: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
-	17, // 49: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	6,  // 16: smalti.metadata.Command.lower_outage_read_lease:type_name -> smalti.metadata.LowerOutageReadLease
+	26, // 17: smalti.metadata.Command.configure_collection:type_name -> smalti.metadata.ConfigureCollection
+	33, // 18: smalti.metadata.Command.finish_stripe:type_name -> smalti.metadata.FinishStripe
+	34, // 19: smalti.metadata.Command.change_groups:type_name -> smalti.metadata.ChangeGroups
+	28, // 20: smalti.metadata.Command.record_backup:type_name -> smalti.metadata.RecordBackup
+	29, // 21: smalti.metadata.Command.change_restore:type_name -> smalti.metadata.ChangeRestore
+	36, // 22: smalti.metadata.Command.guarded_command:type_name -> smalti.metadata.GuardedCommand
+	7,  // 23: smalti.metadata.SettleMembership.servers:type_name -> smalti.metadata.ServerCursor
+	37, // 24: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	11, // 25: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	38, // 26: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	39, // 27: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 28: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	15, // 29: smalti.metadata.ConfigureServer.silent_disks:type_name -> smalti.metadata.SilentDiskChange
+	17, // 30: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	18, // 31: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	40, // 32: smalti.metadata.NewVolume.class:type_name -> smalti.protocol.VolumeClass
+	20, // 33: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	22, // 34: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 35: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	18, // 36: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	41, // 37: smalti.metadata.VolumeChange.expiry:type_name -> smalti.protocol.ExpiryMark
+	32, // 38: smalti.metadata.VolumeChange.stripe:type_name -> smalti.metadata.StripeChange
+	42, // 39: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	43, // 40: smalti.metadata.ConfigureCollection.request:type_name -> smalti.protocol.ConfigureCollectionRequest
+	44, // 41: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	17, // 42: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	45, // 43: smalti.metadata.RecordBackup.record:type_name -> smalti.protocol.BackupRecord
+	46, // 44: smalti.metadata.ChangeRestore.request:type_name -> smalti.protocol.ChangeRestoreRequest
+	17, // 45: smalti.metadata.ChangeRestore.new_volume:type_name -> smalti.metadata.NewVolume
+	2,  // 46: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	18, // 47: smalti.metadata.StripeChange.members:type_name -> smalti.metadata.Placement
+	35, // 48: smalti.metadata.ChangeGroups.changes:type_name -> smalti.metadata.GroupChange
+	3,  // 49: smalti.metadata.GroupChange.action:type_name -> smalti.metadata.GroupChange.Action
+	18, // 50: smalti.metadata.GroupChange.target:type_name -> smalti.metadata.Placement
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -3083,6 +3159,7 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ChangeImport)(nil),
 		(*Command_DeclareLoss)(nil),
 		(*Command_SettleMembership)(nil),
+		(*Command_LowerOutageReadLease)(nil),
 		(*Command_ConfigureCollection)(nil),
 		(*Command_FinishStripe)(nil),
 		(*Command_ChangeGroups)(nil),
@@ -3090,15 +3167,15 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_ChangeRestore)(nil),
 		(*Command_GuardedCommand)(nil),
 	}
-	file_internal_meta_metadata_command_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_meta_metadata_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_meta_metadata_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_meta_metadata_command_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,7 +52,10 @@ func (s *State) EncodeRegistration(server *Server) *protocol.RegisterResponse {
 	}
 	for _, disk := range server.Disks {
 		if !disk.Missing {
-			response.Grants = append(response.Grants, &protocol.DiskGrant{Disk: disk.ID, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot, MinLossEpoch: s.GetMinLossEpoch()})
+			response.Grants = append(response.Grants, &protocol.DiskGrant{
+				Disk: disk.ID, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot, MinLossEpoch: s.GetMinLossEpoch(),
+				OutageReadLeaseNanoseconds: int64(disk.OutageReadLease),
+			})
 		}
 	}
 	return response

@@ -3,6 +3,7 @@ package metadata
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -185,6 +186,8 @@ type Disk struct {
 	// RecoveredPath and RecoveredMountPointLength are those of the last protocol.DiskStatus that a recovery found.
 	RecoveredPath             string
 	RecoveredMountPointLength uint32
+	// OutageReadLease is that of the process that has the grant; see protocol.DiskOffer.
+	OutageReadLease time.Duration
 	DiskUsage
 }
 

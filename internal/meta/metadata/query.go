@@ -140,7 +140,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived, MayLackDeletes: volume.MayLackDeletes,
 		Stripe: s.encodeStripe(volume.Stripe), PendingStripe: s.encodeStripe(volume.PendingStripe), NextStripe: volume.NextStripe,
-		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: volume.Membership, UnprovenSinceRecovery: volume.UnprovenSinceRecovery,
+		Class: volume.Class.Encode(), ExpiryMarks: volume.ExpiryMarks, Membership: s.encodeMembership(volume), UnprovenSinceRecovery: volume.UnprovenSinceRecovery,
 		IncompleteSinceRecovery: volume.IncompleteSinceRecovery,
 	}
 	for index, replica := range volume.Replicas {

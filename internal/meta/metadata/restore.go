@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -110,6 +111,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.groups.lastID = max(r.groups.lastID, record.LastGroup)
 	r.backup.Store(record.Backup)
 	r.commands.Store(record.Commands)
+	r.maxOutageReadLease.Store(record.MaxOutageReadLeaseNanoseconds)
 	r.collections.Store((*collection.Set)(nil).Merge(record.Collections...))
 	r.migration.Store(int32(record.Migration))
 	r.lastRestart.Store(record.LastRestart)
@@ -144,6 +146,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,
 				Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
 				RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
+				OutageReadLease: time.Duration(disk.OutageReadLeaseNanoseconds),
 			})
 		}
 		entry.ordered.Store(server)

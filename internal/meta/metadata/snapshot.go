@@ -123,7 +123,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
 		Collections: c.collections.Load().List(), LastGroup: c.groups.lastID, EncodingPaused: settings.EncodingPaused, Backup: c.backup.Load(),
-		Commands: c.commands.Load(),
+		Commands: c.commands.Load(), MaxOutageReadLeaseNanoseconds: c.maxOutageReadLease.Load(),
 	}
 }
 
@@ -145,6 +145,7 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,
 			Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
 			RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
+			OutageReadLeaseNanoseconds: int64(disk.OutageReadLease),
 		})
 	}
 	return record

@@ -218,9 +218,11 @@ type ClusterRecord struct {
 	LastGroup      uint32 `protobuf:"varint,70,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	EncodingPaused bool   `protobuf:"varint,71,opt,name=encoding_paused,json=encodingPaused,proto3" json:"encoding_paused,omitempty"`
 	// From cluster version 5 on.
-	Commands      *CommandHistory `protobuf:"bytes,100,opt,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commands *CommandHistory `protobuf:"bytes,100,opt,name=commands,proto3" json:"commands,omitempty"`
+	// From cluster version 5 on; as in smalti.protocol.Membership.
+	MaxOutageReadLeaseNanoseconds int64 `protobuf:"varint,101,opt,name=max_outage_read_lease_nanoseconds,json=maxOutageReadLeaseNanoseconds,proto3" json:"max_outage_read_lease_nanoseconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -384,6 +386,13 @@ func (x *ClusterRecord) GetCommands() *CommandHistory {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetMaxOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.MaxOutageReadLeaseNanoseconds
+	}
+	return 0
 }
 
 // AbsentPartsRecord is from a rebuild by release 0.3.0.
@@ -1015,9 +1024,11 @@ type DiskRecord struct {
 	RecoveredPath             string `protobuf:"bytes,8,opt,name=recovered_path,json=recoveredPath,proto3" json:"recovered_path,omitempty"`
 	RecoveredMountPointLength uint32 `protobuf:"varint,9,opt,name=recovered_mount_point_length,json=recoveredMountPointLength,proto3" json:"recovered_mount_point_length,omitempty"`
 	// From cluster version 4 on.
-	Admission     DiskAdmission `protobuf:"varint,10,opt,name=admission,proto3,enum=smalti.metadata.DiskAdmission" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission DiskAdmission `protobuf:"varint,10,opt,name=admission,proto3,enum=smalti.metadata.DiskAdmission" json:"admission,omitempty"`
+	// From cluster version 5 on.
+	OutageReadLeaseNanoseconds int64 `protobuf:"varint,100,opt,name=outage_read_lease_nanoseconds,json=outageReadLeaseNanoseconds,proto3" json:"outage_read_lease_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *DiskRecord) Reset() {
@@ -1118,6 +1129,13 @@ func (x *DiskRecord) GetAdmission() DiskAdmission {
 		return x.Admission
 	}
 	return DiskAdmission_DISK_ADMISSION_ADMITTED
+}
+
+func (x *DiskRecord) GetOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.OutageReadLeaseNanoseconds
+	}
+	return 0
 }
 
 // VolumeRecord has no ordered part before the volume's creation is applied, and
@@ -2218,7 +2236,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\x1a$internal/meta/metadata/guarded.proto\"\xe6\a\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a&internal/cluster/protocol/backup.proto\x1a*internal/cluster/protocol/collection.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a*internal/cluster/protocol/peer_reads.proto\x1a(internal/cluster/protocol/recovery.proto\x1a$internal/meta/metadata/guarded.proto\"\xb0\b\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -2241,7 +2259,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"last_group\x18F \x01(\rR\tlastGroup\x12'\n" +
 	"\x0fencoding_paused\x18G \x01(\bR\x0eencodingPaused\x12;\n" +
-	"\bcommands\x18d \x01(\v2\x1f.smalti.metadata.CommandHistoryR\bcommandsJ\x04\b\x10\x10\x11\"O\n" +
+	"\bcommands\x18d \x01(\v2\x1f.smalti.metadata.CommandHistoryR\bcommands\x12H\n" +
+	"!max_outage_read_lease_nanoseconds\x18e \x01(\x03R\x1dmaxOutageReadLeaseNanosecondsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xcf\x01\n" +
 	"\n" +
@@ -2306,7 +2325,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
 	"\x10start_unix_milli\x18\x02 \x01(\x03R\x0estartUnixMilli\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\xfe\x02\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\xc1\x03\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -2321,7 +2340,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0erecovered_path\x18\b \x01(\tR\rrecoveredPath\x12?\n" +
 	"\x1crecovered_mount_point_length\x18\t \x01(\rR\x19recoveredMountPointLength\x12<\n" +
 	"\tadmission\x18\n" +
-	" \x01(\x0e2\x1e.smalti.metadata.DiskAdmissionR\tadmission\"\x87\x01\n" +
+	" \x01(\x0e2\x1e.smalti.metadata.DiskAdmissionR\tadmission\x12A\n" +
+	"\x1doutage_read_lease_nanoseconds\x18d \x01(\x03R\x1aoutageReadLeaseNanoseconds\"\x87\x01\n" +
 	"\fVolumeRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x127\n" +
 	"\areports\x18\x02 \x03(\v2\x1d.smalti.metadata.ReportRecordR\areports\"\xbc\x01\n" +

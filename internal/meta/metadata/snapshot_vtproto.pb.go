@@ -52,6 +52,13 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Commands != nil {
 		size, err := m.Commands.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -878,6 +885,13 @@ func (m *DiskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Admission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
@@ -2148,6 +2162,9 @@ func (m *ClusterRecord) SizeVT() (n int) {
 		l = m.Commands.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOutageReadLeaseNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2414,6 +2431,9 @@ func (m *DiskRecord) SizeVT() (n int) {
 	}
 	if m.Admission != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Admission))
+	}
+	if m.OutageReadLeaseNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageReadLeaseNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3428,6 +3448,25 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4958,6 +4997,25 @@ func (m *DiskRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admission |= DiskAdmission(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8285,6 +8343,25 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9836,6 +9913,25 @@ func (m *DiskRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admission |= DiskAdmission(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageReadLeaseNanoseconds", wireType)
+			}
+			m.OutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

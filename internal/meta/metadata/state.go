@@ -67,6 +67,8 @@ type contents struct {
 	backup           atomic.Pointer[protocol.BackupRecord]
 	commands         atomic.Pointer[CommandHistory]
 
+	maxOutageReadLease atomic.Int64 // A time.Duration.
+
 	volumeIndexes
 	groups groupIndex
 
@@ -186,6 +188,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_SettleMembership:
 		return apply.settleMembership(kind.SettleMembership)
+	case *Command_LowerOutageReadLease:
+		apply.lowerOutageReadLease(kind.LowerOutageReadLease)
 	case *Command_GuardedCommand:
 		return apply.applyGuarded(kind.GuardedCommand)
 	case *Command_RecordRestart:

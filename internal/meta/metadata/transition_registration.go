@@ -43,6 +43,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	t.replaceDisks(server, kept)
 	for _, status := range kept {
 		server.FindDisk(status.Disk).Generation = request.FindOffer(status.Disk).Generation()
+		server.FindDisk(status.Disk).OutageReadLease = t.getOfferedLease(request.FindOffer(status.Disk))
 	}
 	// A capacity excludes the files of other programs, so it changes while a server runs.
 	isResized := t.version.Get() >= version.Cluster3 &&
@@ -72,6 +73,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 		}
 	}
 	server.Registration = t.slot
+	t.maxOutageReadLease.Store(max(t.maxOutageReadLease.Load(), int64(server.getOutageReadLease())))
 	t.serverIndex.add(server)
 	t.publishServer(server)
 	isAcquired := func(replica ReplicaPlacement) bool { return findDiskStatus(acquired, replica.Disk) != nil }
@@ -182,6 +184,7 @@ func (t transition) acquireDisk(server *Server, status *protocol.DiskStatus, off
 		disk.Token = t.slot
 	}
 	disk.Generation, disk.CapacityBytes, disk.Missing = offer.Generation(), status.CapacityBytes, false
+	disk.OutageReadLease = t.getOfferedLease(offer)
 	if listed := server.FindDisk(disk.ID); listed != nil {
 		*listed = disk
 	} else {
@@ -238,7 +241,7 @@ func (s *Server) isRelocatedFrom(previous *Server) bool {
 func (s *Server) differsFrom(previous *Server) bool {
 	return s.ProcessID != previous.ProcessID || s.isRelocatedFrom(previous) || previous.Removed ||
 		!slices.EqualFunc(s.Disks, previous.Disks, func(a, b Disk) bool {
-			return a.ID == b.ID && a.Missing == b.Missing && a.Generation == b.Generation
+			return a.ID == b.ID && a.Missing == b.Missing && a.Generation == b.Generation && a.OutageReadLease == b.OutageReadLease
 		})
 }
 

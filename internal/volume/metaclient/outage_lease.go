@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // A barrier closes every replica that another process has taken over, and applies every change of a replica set.
 // So a process that was superseded at some time holds no lease from Config.OutageReadLease after that time on.
 
-const leaseRenewalInterval = time.Second
+const (
+	leaseRenewalInterval = time.Second
+	// maxOfferedLease bounds how long the setting of one server, which may be a mistake, delays the deletes of other processes.
+	maxOfferedLease = time.Hour
+)
 
 // GetOutageReadLease returns Config.OutageReadLease, or 0 without Config.OutageReads.
 func (s *Session) GetOutageReadLease() time.Duration {
@@ -18,6 +23,20 @@ func (s *Session) GetOutageReadLease() time.Duration {
 		return 0
 	}
 	return s.config.OutageReadLease
+}
+
+func (s *Session) getOfferedLease() time.Duration {
+	return min(s.GetOutageReadLease(), maxOfferedLease)
+}
+
+// isLeasePending reports whether the last registration preceded cluster version 5, so that the metadata ignored its lease.
+func (s *Session) isLeasePending() bool {
+	for _, grant := range s.registration.grants {
+		if time.Duration(grant.OutageReadLeaseNanoseconds) != s.getOfferedLease() {
+			return s.config.Version.Get() >= version.Cluster5
+		}
+	}
+	return false
 }
 
 // IsOutageReadLeaseExpired is always false if GetOutageReadLease returns 0. Either clock can expire the lease:

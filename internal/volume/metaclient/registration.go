@@ -91,6 +91,7 @@ func (s *Session) selectOffers(offers []*protocol.DiskOffer) []*protocol.DiskOff
 	return slices.DeleteFunc(offers, func(offer *protocol.DiskOffer) bool {
 		state := r.offers[offer.Generation()]
 		offer.WasGranted = state.wasGranted
+		offer.OutageReadLeaseNanoseconds = int64(s.getOfferedLease())
 		return state.isRefused
 	})
 }
@@ -99,7 +100,7 @@ func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.Dis
 	r := &s.registration
 	lacksGrant := func(offer *protocol.DiskOffer) bool { return r.grants[offer.Generation()] == nil }
 	if s.ServerID() == 0 || r.needsRenewal.Load() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) ||
-		s.hasCapacityGrown(offers) || s.isZonePending() {
+		s.hasCapacityGrown(offers) || s.isZonePending() || s.isLeasePending() {
 		r.needsRenewal.Store(true) // A request that fails may take effect.
 		if err := s.register(ctx, offers); err != nil {
 			return err

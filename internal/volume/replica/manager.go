@@ -144,9 +144,7 @@ func (m *Manager) AddDiskWorker(run func(context.Context, *Disk)) {
 // Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
 	m.workers.Go(m.runServerListUpdates)
-	if m.session.GetOutageReadLease() > 0 {
-		m.workers.Go(m.runFenceRequests)
-	}
+	m.workers.Go(m.runFenceRequests)
 	m.session.Run(ctx)
 	m.cancel()
 	m.workers.Wait(context.Background())

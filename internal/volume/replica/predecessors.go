@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -23,8 +24,6 @@ const (
 	minFenceInterval, maxFenceInterval = 50 * time.Millisecond, 2 * time.Second
 	// maxFenceCount bounds the fences of one call.
 	maxFenceCount = 1 << 14
-	// leaseMarginDivisor extends the wait by a fraction of the lease, for clocks that run at different rates.
-	leaseMarginDivisor = 16
 	// fenceReportDelay covers the first fence requests of a replica, which end its wait after an ordinary restart or move.
 	fenceReportDelay = time.Second
 )
@@ -57,12 +56,14 @@ type fenceCall struct {
 
 // startFencing must precede the publication of r. Before cluster version 5, a predecessor may run a release without leases.
 func (m *Manager) startFencing(r *Replica) {
-	lease, volume := m.session.GetOutageReadLease(), r.Volume()
+	volume := r.Volume()
+	// The local lease stands in for those that the log lacks: after a rebuild, or of a process that was cut off before the finalize.
+	lease := max(m.session.GetOutageReadLease(), time.Duration(volume.Membership.GetMaxOutageReadLeaseNanoseconds()))
 	hasOutageReads := !volume.RequiresLog() && volume.Import == nil
 	if lease == 0 || !hasOutageReads || r.origin.isOpenSinceCreation.Load() || m.config.Version.Get() < version.Cluster5 {
 		return
 	}
-	r.fenceTime.Store(new(time.Now().Add(lease + lease/leaseMarginDivisor)))
+	r.fenceTime.Store(new(time.Now().Add(replicaset.AddLeaseMargin(lease))))
 	m.fences.mutex.Lock()
 	defer m.fences.mutex.Unlock()
 	m.fences.pending = append(m.fences.pending, &pendingFence{replica: r, startTime: time.Now(), interval: minFenceInterval})
