@@ -55,7 +55,10 @@ func TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt(t *testing.T) {
 	late.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/cover", nil)
 	late.expectStatus(http.StatusServiceUnavailable, "POST", "/photos?delete", deletion)
 	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=1")
-	// The proxy has kept this retry too.
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"))
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("other content"))
+	// The proxy has kept these retries too.
+	kept.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"))
 	kept.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos/cover", []byte("late"), "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
 	require.Equal(t, "later", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
 	g.expectStatus(http.StatusNotFound, "GET", "/photos/deleted", nil)
