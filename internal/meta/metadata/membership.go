@@ -166,15 +166,3 @@ func (x *unsettledIndex) update(volume *Volume, isMember bool) {
 		x.volumeCount--
 	}
 }
-
-// cloneMembership returns a copy that does not alias the buffer of a snapshot. membership may be nil.
-func cloneMembership(membership *protocol.Membership) *protocol.Membership {
-	if membership == nil {
-		return nil
-	}
-	cloned := &protocol.Membership{Slot: membership.Slot}
-	for _, address := range membership.FormerAddresses {
-		cloned.FormerAddresses = append(cloned.FormerAddresses, strings.Clone(address))
-	}
-	return cloned
-}

@@ -5,10 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"strings"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -32,7 +29,7 @@ func (s *State) NewRestorer() replog.Restorer {
 	return &restorer{contents: newContents(), state: s, diskUsage: make(map[uint64]DiskUsage), stripeCounts: make(map[uint32]int)}
 }
 
-// Put implements replog.Restorer.
+// Put implements replog.Restorer. Every record needs a copying decode, since the caller reuses value.
 func (r *restorer) Put(key uint64, value []byte) (err error) {
 	switch id := uint32(key); key >> 32 {
 	case clusterRecordKind:
@@ -158,7 +155,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 
 func (r *restorer) putVolume(id uint32, value []byte) error {
 	var record VolumeRecord
-	if err := record.UnmarshalVTUnsafe(value); err != nil {
+	if err := record.UnmarshalVT(value); err != nil {
 		return err
 	}
 	entry := r.ensureVolume(id)
@@ -185,9 +182,8 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 }
 
 func (r *restorer) putFiles(id uint32, value []byte) error {
-	// The record aliases value, which saves a copy of each bitmap.
 	var record FilesRecord
-	if err := record.UnmarshalVTUnsafe(value); err != nil {
+	if err := record.UnmarshalVT(value); err != nil {
 		return err
 	}
 	entry := r.ensureVolume(id)
@@ -254,15 +250,10 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 		IsWaived: record.IsWaived, MayLackDeletes: record.MayLackDeletes, UnprovenSinceRecovery: record.UnprovenSinceRecovery, ClearedVoters: record.ClearedVoters,
 		IncompleteSinceRecovery: record.IncompleteSinceRecovery,
-		Class:                   collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: cloneMembership(record.Membership),
+		Class:                   collection.DecodeClass(record.Class), ExpiryMarks: record.ExpiryMarks, Membership: record.Membership, Import: record.Import,
 	}
 	for _, retained := range record.RetainedKeys {
 		volume.clearVoter(retained.Replica, retained.Keys)
-	}
-	if record.Import != nil {
-		// The record aliases the buffer of the snapshot.
-		volume.Import = proto.CloneOf(record.Import)
-		volume.Import.Owner = strings.Clone(record.Import.Owner)
 	}
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = ReplicaPlacement{
@@ -297,7 +288,7 @@ func (e *volumeEntry) decodeFiles(record *FilesRecord) (err error) {
 		replica.complete = held.Complete
 	}
 	for _, pinned := range record.PinnedDigests {
-		e.pinDigest(&protocol.PinnedDigest{Key: pinned.Key, Digest: slices.Clone(pinned.Digest)})
+		e.pinDigest(&protocol.PinnedDigest{Key: pinned.Key, Digest: pinned.Digest})
 	}
 	return nil
 }
