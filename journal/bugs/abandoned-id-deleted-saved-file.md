@@ -15,3 +15,5 @@ The first delete, for one `RetryTimeout`, and a delete that follows a 404 do not
 **Tests.** `TestSavedFileUnderAnAbandonedIDIsNotDeleted`, `TestClientSkipsAnAbandonedIDThatIsIssuedAgain`. `TestEqualFileOfAnotherClientUnderAnAbandonedIDIsNotDeleted` expects the failure.
 
 **Cost.** One CRC-32C over each streamed or long upload, and one lock for each assign call. Not measured.
+
+**Left to try,** by a model's review. A check of the content before each repetition within the first `RetryTimeout` too.

@@ -24,3 +24,5 @@ The first must serve without the object, and no node can tell the second from it
 **Tests.** `test/indexnode/witness_test.go` and `volume_witness_test.go`, `TestIndexPositionOutlastsAPowerLossAndARebuild`, `TestVolumeServersDetectARollbackThatTheArchiveMisses`. The remaining case is the expected failure in `TestRollbackOfUnarchivedWritesIsDetected`.
 
 **Cost.** About 35 bytes in each request and result, and a read round when a node has not applied a newer era yet. While writes arrive, each node calls three volume servers up to 20 times a second, and those sync each disk once a second. After a restart of a majority, a silent volume server delays the index by 0.7 s. Time was not measured.
+
+**Left to try,** by a model's review. Answer a write only after two of the three volume servers have synced its position. And after a restart of a majority, answer 503 until enough volume servers have answered to include one of them: their silence now counts as agreement.

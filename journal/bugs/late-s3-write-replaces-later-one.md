@@ -58,3 +58,5 @@ A batch that has left its gateway lives until that gateway's next one, or until 
 A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
 The dates add up to 130 bytes to the fence that each write saves. A client whose clock is over 5 s slow, or whose upload a proxy buffers for that long, sends a write twice if another client has just written its key.
 A program that disables its SDK's retries and repeats the call itself gets 503 until its clock reaches the date of the key's last write.
+
+**Left to try,** by a model's review. Signing times for the changes of a bucket, and refusing delays of 2 to 5 s with an earlier signed date.

@@ -15,3 +15,5 @@ So does the loss of all metadata together with a power loss of every volume serv
 **Test.** `TestRebuildKeepsTheCeilingOnVolumeIDs`, `TestBackupRaisesACeilingThatARebuildHasPassed`. `TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs` expects the failure.
 
 **Cost.** Six bytes in each position of a cluster with a backup. Not measured.
+
+**Left to try,** by a model's review. The backup could wait until the volume servers have synced the ceiling. At version 4, a separate file that 0.4.0 ignores could hold it.

@@ -31,3 +31,5 @@ Those uploads therefore state no first attempt. No other decision of the cluster
 **Tests.** `TestRetriedUploadHasOneTimeOnAllReplicas`, `TestFirstAttemptIsUsedOnlyIfTheCallerClockIsPlausible`, `TestArchiveFileHasTheTimeOfAVolumeServer`.
 
 **Cost.** About 8 bytes in a request, or 36 over HTTP. The time of a file is as wrong as the clock of its Go client or gateway, within those bounds.
+
+**Left to try,** by a model's review. Ballots for the attributes, or their digest in the commit.

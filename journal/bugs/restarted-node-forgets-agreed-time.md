@@ -18,3 +18,5 @@ Likewise, a rebuild without both replicas that synced an id's expiry sees the sa
 **Tests.** `TestRestartedNodeContinuesTheAgreedTimeOfItsPeers`, `TestVolumeServersSelectTheTimeOfReadTokensButNotOfFiles`.
 
 **Cost.** Two more numbers in each reading. While the time is uncertain, each node calls each volume server once a second. Not measured.
+
+**Left to try,** by a model's review. While the time is uncertain and most volume servers are silent, refuse to issue read tokens, or issue them from the earliest clock.

@@ -17,3 +17,5 @@ So each state has a root: the history that began on an empty index. A new root m
 **Test.** `TestRestoreHasTheObjectsOfAReplacedIndexAndOfItsSuccessor`, `TestRestoreHasTheObjectsOfAReplacedIndexWhoseSuccessorWasRestored`, `TestRootHistoryOutlastsRestores`, `TestRestoredHistoryReplacesOnlyThePointsOfAnotherRoot`, `TestReplacedPointStaysLiveUntilAConfirmationOrItsRestore`.
 
 **Cost.** Such a restore rebuilds two states in `TMPDIR`. The state of a restored index has 7 more bytes. Not measured.
+
+**Left to try,** by a model's review. Before version 5 the doubt is visible, since the index has no root and an unknown parent. The restore could refuse such a backup.

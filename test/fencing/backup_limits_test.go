@@ -171,7 +171,7 @@ func TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs(t *testing.T) {
 		c.rebuildFromRunningServers()
 		time.Sleep(5 * time.Second)
 		record := c.describeCluster().Backup
-		knownbug.ExpectFailure(c.t, "A rebuild before cluster version 5 forgets the backup's ceiling on volume ids", `actual +: 0x0\b`, func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "A rebuild can forget the backup's ceiling on volume ids", `actual +: 0x0\b`, func(t require.TestingT) {
 			require.Equal(t, ceiling, record.GetVolumeCeiling())
 		})
 	})
