@@ -29,7 +29,10 @@ A resend also gets 409 if it covers no whole block.
 **A gap in that fix.** A model tester of recorded histories resent other content while the volume servers were down. The failed comparison counted as equality, so the client got 409 and joined the file.
 Clients also resume after 423 and 503, so a comparison that fails now gives 400. A client with the same content then stops too, although its upload can still be resumed.
 
-**Test.** `TestOnlyAResendOfTheStoredBytesMayResume` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
+**A regression of that.** A model tester of the fixes filled a gateway's `memory-limit` with slow uploads. The comparison got no memory in time, so equal content got 400.
+It now waits as long as its request lasts, and four comparisons may run beyond the limit, with one segment each.
+
+**Test.** `TestComparisonIsNotRefusedAtTheMemoryLimit` in `internal/api/tus`, `TestOnlyAResendOfTheStoredBytesMayResume` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
 
 **Cost.** A request with an old offset is read, and so are the stored bytes that it overlaps, before its 409. Not measured. The protocol prescribes 409 for every wrong offset.
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
-	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/index/content"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
@@ -21,8 +20,8 @@ import (
 // an upload's URL could otherwise read a private file by guessing one byte at a time.
 const comparedBlockSize = 4 << 10
 
-// comparisonMemoryTimeout lets the parts of other requests end.
-const comparisonMemoryTimeout = maxPartAge
+// maxUnreservedComparisons may run while the memory limit refuses streams.
+const maxUnreservedComparisons = 4
 
 // errOtherContent replaces a 409, after which a client would resume, and take the joined file for its own.
 var errOtherContent = rpc.Errorf(rpc.InvalidArgument, "the upload already has other bytes at the offsets of this request: create a new upload for this content")
@@ -98,15 +97,27 @@ func (s *store) checkResentBytes(ctx context.Context, id []byte, offset int64, s
 	return nil
 }
 
-func (s *store) compareStoredBytes(ctx context.Context, row *schema.Upload, c *comparison) (isDifferent bool, _ error) {
-	for deadline := time.Now().Add(comparisonMemoryTimeout); ; {
-		if err := s.Buffers.Reserve(bufferpool.SegmentSize, bufferpool.ShareStream); err == nil {
-			break
-		} else if time.Now().After(deadline) || !async.Sleep(ctx, offsetPollInterval) {
-			return false, err
+// reserveComparison fails only when ctx ends: no status lets equal content resume and stops other content.
+// The waiting requests may themselves use up the memory, so some comparisons run without a reservation.
+func (s *store) reserveComparison(ctx context.Context) (unreserve func(), _ error) {
+	for s.Buffers.Reserve(bufferpool.SegmentSize, bufferpool.ShareStream) != nil {
+		select {
+		case s.unreservedComparisons <- struct{}{}:
+			return func() { <-s.unreservedComparisons }, nil
+		case <-time.After(offsetPollInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
-	defer s.Buffers.Unreserve(bufferpool.SegmentSize)
+	return func() { s.Buffers.Unreserve(bufferpool.SegmentSize) }, nil
+}
+
+func (s *store) compareStoredBytes(ctx context.Context, row *schema.Upload, c *comparison) (isDifferent bool, _ error) {
+	unreserve, err := s.reserveComparison(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer unreserve()
 	stored, err := s.openStoredBytes(ctx, row, c.offset)
 	if err != nil {
 		return false, err

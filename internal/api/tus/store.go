@@ -44,13 +44,15 @@ type store struct {
 	// copies is keyed by upload id.
 	copies        singleflight.Group
 	finishedCount prometheus.Counter
+	// unreservedComparisons is a semaphore.
+	unreservedComparisons chan struct{}
 }
 
 func newStore(config Config) *store {
 	ctx, cancel := context.WithCancel(context.Background())
 	files := content.NewStore(config.Client.WithCollection(protocol.UploadCollection), config.Index)
 	parts := objects.NewStore(objects.Config{Index: config.Index, Files: files, IndexTimeout: config.IndexTimeout})
-	return &store{Config: config, ctx: ctx, cancel: cancel, files: files, parts: parts}
+	return &store{Config: config, ctx: ctx, cancel: cancel, files: files, parts: parts, unreservedComparisons: make(chan struct{}, maxUnreservedComparisons)}
 }
 
 func (s *store) selectClass(target *schema.ResumableTarget) *client.Client {
