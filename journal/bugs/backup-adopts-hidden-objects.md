@@ -8,6 +8,9 @@
 
 **Fix.** A run adopts only work whose objects the target lists, and checks the objects of its generation again before its commit. Backup, verify and restore fail if `data/` has no object of the last backup, so neither `--repair` nor `--skip-damaged` gives up an unmounted disk. A first backup that runs wholly without the disk cannot be told from one to a directory.
 
-**Test.** `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
+**A gap in that fix.** A model tester of the fixes left an old copy of `data/` below the mount point. One run wrote there, and the next accepted the disk for its older objects: 60 of 100 files were missing.
+A backup now also needs one of the newest records or index files that the last manifest names. `--repair` exempts its volumes, and verify and restore keep the weaker check, so that a real loss of those objects blocks nothing for good.
+
+**Test.** `TestBackupRefusesAnOutdatedCopyOfItsDataDirectory`, `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
 
 **Cost.** One listing and one read of the record for each changed volume, and the same for each adopted one. Not measured.

@@ -56,6 +56,33 @@ func TestBackupWritesNothingWithoutItsDataDirectory(t *testing.T) {
 	})
 }
 
+func TestBackupRefusesAnOutdatedCopyOfItsDataDirectory(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		c.sealImmediately(c.saveFiles(1)[0])
+		c.requireBackup(capture.Config{Target: objects})
+		outdated := objects.CopyObjects()
+		id := c.saveFiles(1)[0]
+		c.sealImmediately(id)
+		c.requireBackup(capture.Config{Target: objects})
+		c.hideData(objects, "")
+		outdated[repository.NewDataName(2, c.parseVolume(id))] = nil // A failed run has written it.
+		for name, content := range outdated {
+			if strings.HasPrefix(name, "data/") {
+				require.NoError(c.t, objects.Put(c.t.Context(), name, content))
+			}
+		}
+		_, err := c.runBackup(capture.Config{Target: objects})
+		require.ErrorIs(c.t, err, repository.ErrDamaged)
+		config := capture.Config{Target: objects}
+		for volume := range c.parseVolume(id) + 64 {
+			config.RepairedVolumes = append(config.RepairedVolumes, volume)
+		}
+		c.requireBackup(config)
+		c.requireIntactBackup(objects, id)
+	})
+}
+
 func TestBackupAdoptsNoMissingObjectOfAFailedRun(t *testing.T) {
 	for name, suffix := range map[string]string{"all objects": "", "chunks": ".0"} {
 		t.Run(name, func(t *testing.T) {

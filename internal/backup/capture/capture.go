@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (*repository.Manifest, error) {
 	if b.previous, err = b.repository.ReadLastManifest(ctx); err != nil && !errors.Is(err, repository.ErrNoBackup) {
 		return nil, err
 	}
-	if err := b.repository.CheckDataDirectory(ctx, b.previous); err != nil {
+	if err := b.repository.CheckLastObjects(ctx, b.previous, b.RepairedVolumes); err != nil {
 		return nil, err
 	}
 	if b.generation = b.previous.GetGeneration() + 1; b.Volumes.First > 1 {
@@ -187,7 +187,7 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 	if err != nil {
 		return nil, err
 	}
-	if err := b.repository.CheckNewObjects(ctx, manifest, b.previous); err != nil {
+	if err := b.repository.CheckNewObjects(ctx, manifest, b.previous, b.RepairedVolumes); err != nil {
 		return nil, err
 	}
 	return manifest, b.repository.Commit(ctx, manifest)

@@ -40,6 +40,43 @@ func (r *Repository) CheckDataDirectory(ctx context.Context, manifest *Manifest)
 		target.ErrUnavailable, dataDirectory, manifest.Generation))
 }
 
+// CheckLastObjects is CheckDataDirectory for a backup that builds on manifest. It also refuses an outdated copy of the directory,
+// which has none of the records and index files that manifest got last. Those of repairedVolumes may be missing.
+func (r *Repository) CheckLastObjects(ctx context.Context, manifest *Manifest, repairedVolumes []uint32) error {
+	if err := r.CheckDataDirectory(ctx, manifest); err != nil {
+		return err
+	}
+	names, lastGeneration := map[string]bool{}, uint64(0)
+	addObject := func(volume uint32, name string) {
+		if generation, isValid := parseNameElement(name, 1); isValid && !slices.Contains(repairedVolumes, volume) {
+			names[name], lastGeneration = true, max(lastGeneration, generation)
+		}
+	}
+	for _, summary := range manifest.GetVolumes() {
+		addObject(summary.Volume, summary.Record.GetName())
+	}
+	for _, file := range manifest.GetIndex().GetFiles() {
+		addObject(0, file.Object.GetName())
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	err := r.target.List(ctx, formatDataDirectory(lastGeneration), func(name string) error {
+		if names[name] {
+			return errObjectFound
+		}
+		return nil
+	})
+	if errors.Is(err, errObjectFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.explainAbsence(ctx, manifest.Generation, fmt.Errorf(`%w: %s lacks the objects that backup %d needs; if a mount or an unmount has hidden them, `+
+		`copy that directory to the current file system, or else run "smalti backup verify", and pass the volumes that it names to --repair`,
+		ErrDamaged, formatDataDirectory(lastGeneration), manifest.Generation))
+}
+
 // explainAbsence returns cause, unless the cleanup of a generation after lastGeneration may have deleted objects.
 func (r *Repository) explainAbsence(ctx context.Context, lastGeneration uint64, cause error) error {
 	if last, err := r.FindLastGeneration(ctx); err != nil || last > lastGeneration {
@@ -48,8 +85,8 @@ func (r *Repository) explainAbsence(ctx context.Context, lastGeneration uint64, 
 	return cause
 }
 
-// CheckNewObjects precedes the commit of manifest. It fails if the target lacks an object of its generation, or all of previous, which may be nil.
-func (r *Repository) CheckNewObjects(ctx context.Context, manifest, previous *Manifest) error {
+// CheckNewObjects precedes the commit of manifest. It fails if the target lacks an object of its generation, or previous fails CheckLastObjects.
+func (r *Repository) CheckNewObjects(ctx context.Context, manifest, previous *Manifest, repairedVolumes []uint32) error {
 	missing, err := r.FindMissingWork(ctx, manifest.Generation, &Progress{Volumes: manifest.Volumes, IndexFiles: manifest.Index.GetFiles()})
 	if err != nil {
 		return err
@@ -58,7 +95,7 @@ func (r *Repository) CheckNewObjects(ctx context.Context, manifest, previous *Ma
 		return r.explainAbsence(ctx, previous.GetGeneration(), fmt.Errorf("%w: %s lacks new objects of %d volumes and %d index files; mount its file system, and run the backup again",
 			target.ErrUnavailable, formatDataDirectory(manifest.Generation), len(missing.Volumes), len(missing.IndexFiles)))
 	}
-	return r.CheckDataDirectory(ctx, previous)
+	return r.CheckLastObjects(ctx, previous, repairedVolumes)
 }
 
 // FindMissingWork returns the elements of work that need an object of generation which the target lacks.
