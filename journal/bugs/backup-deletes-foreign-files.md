@@ -11,3 +11,5 @@
 **Test.** `TestBackupDeletesNoFileOfAnotherProgram`.
 
 **Cost.** None.
+
+**A gap in that fix.** A model tester of the fixes suspected that a foreign `manifests/9999` counts as the last generation. It did, so backup and restore failed. Only a name of ten digits counts now, and `TestBackupDeletesNoFileOfAnotherProgram` has such a file.

@@ -128,7 +128,8 @@ func TestBackupDeletesNoFileOfAnotherProgram(t *testing.T) {
 			require.NoError(c.t, objects.Put(c.t.Context(), name, nil))
 		}
 		c.requireIntactBackup(objects, id)
-		names = append(names, "manifests/.index")
+		names = append(names, "manifests/.index", "manifests/9999")
+		require.NoError(c.t, objects.Put(c.t.Context(), "manifests/9999", nil))
 		require.NoError(c.t, objects.Put(c.t.Context(), "manifests/.index", nil))
 		c.requireIntactBackup(objects, id)
 		for _, name := range names {

@@ -62,7 +62,7 @@ func (r *Repository) listNames(ctx context.Context, directory string) (names []s
 func (r *Repository) FindLastGeneration(ctx context.Context) (last uint64, err error) {
 	names, err := r.listNames(ctx, manifestDirectory)
 	for _, name := range names {
-		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, manifestDirectory), 10, 64); err == nil {
+		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, manifestDirectory), 10, 64); err == nil && name == formatManifestName(generation) {
 			last = max(last, generation)
 		}
 	}
