@@ -11,10 +11,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
-func TestPassCopiesTheFilesOfASkippedSegmentAgain(t *testing.T) {
+func TestFilesOfASkippedSegmentDoNotCountAsImported(t *testing.T) {
 	t.Parallel()
 	s, objects, directory, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), t.TempDir(), listNeedles(5)
 	kept, expiring, overwritten, deletedBeforeBackup, deletedAfterRestore := needles[0], needles[1], needles[2], needles[3], needles[4]
@@ -44,16 +45,15 @@ func TestPassCopiesTheFilesOfASkippedSegmentAgain(t *testing.T) {
 	}
 	restored.requireNeedles(client.ErrNotFound, needles...)
 	require.NoError(t, restored.store.Delete(t.Context(), deletedAfterRestore.String()))
-	for _, expectedSavedCount := range []int{2, 0} {
-		output, _ := restored.runCommand(0, "import", "--source-stopped", "--json", directory)
-		require.Contains(t, output, fmt.Sprintf(`"savedCount":%d,`, expectedSavedCount))
-		require.Contains(t, output, `"isRemovable":true`)
-		for needle, expected := range map[fileid.Needle]string{kept: "first", expiring: "expiring", overwritten: "second"} {
-			content, _ := restored.runCommand(0, "get", needle.String())
-			require.Equal(t, expected, content)
-		}
-		restored.requireNeedles(client.ErrNotFound, deletedBeforeBackup, deletedAfterRestore)
-	}
+	output, _ := restored.runCommand(0, "import", "--source-stopped", "--json", directory)
+	require.Contains(t, output, "3 imported files are in a lost stripe")
+	require.NotContains(t, output, `"isRemovable":true`)
+	restored.requireNeedles(client.ErrNotFound, deletedBeforeBackup, deletedAfterRestore)
+	const title = "No pass copies imported files again after a lost stripe or a skipped segment"
+	knownbug.ExpectFailure(t, title, "the skipped file is absent", func(check require.TestingT) {
+		_, err := restored.store.Stat(t.Context(), kept.String())
+		require.NotErrorIs(check, err, client.ErrNotFound, "the skipped file is absent")
+	})
 }
 
 func TestPassCopiesTheFilesOfAnImportVolumeThatWasDroppedBeforeTheCutover(t *testing.T) {
@@ -82,4 +82,31 @@ func TestPassCopiesTheFilesOfAnImportVolumeThatWasDroppedBeforeTheCutover(t *tes
 	restored.runCommand(0, "import", "--source-stopped", directory)
 	restored.requireNeedles(client.ErrNotFound, needles[0])
 	restored.requireNeedles(nil, needles[1:]...)
+}
+
+func TestPassDoesNotServeTheChunksOfADeletedFileAgain(t *testing.T) {
+	t.Parallel()
+	s, objects, directory, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), t.TempDir(), listNeedles(3)
+	chunk, chunked, later := needles[0], needles[1], needles[2]
+	old := oldvolume.Create(t, directory, importedVolume, oldvolume.Options{})
+	old.Put(oldvolume.File{Key: chunk.Key, Cookie: chunk.Cookie, Content: []byte("chunk")})
+	s.runCommand(0, "import", "--source-stopped", directory)
+	manifest := fmt.Appendf(nil, `{"size":5,"chunks":[{"fid":%q,"offset":0,"size":5}]}`, chunk.String())
+	old.Put(oldvolume.File{Key: chunked.Key, Cookie: chunked.Cookie, Content: manifest, IsManifest: true})
+	s.runCommand(0, "import", "--source-stopped", directory)
+	s.requireNeedles(nil, chunk, chunked)
+	firstPart := s.lookUpImport().Parts[0].Volume
+	s.RunCommand("admin", "seal", fmt.Sprint(firstPart), "--immediate")
+	old.Put(oldvolume.File{Key: later.Key, Cookie: later.Cookie, Content: []byte("later")}) // The map moves to a second import volume.
+	s.runCommand(0, "import", "--source-stopped", directory)
+	source := s.backUpTo(objects)
+	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(firstPart))
+	require.NoError(t, err)
+	failReads(objects, volume.Segments[0].Name)
+
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, true))
+	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
+	restored.runCommand(0, "import", "--source-stopped", directory)
+	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
 }

@@ -40,7 +40,7 @@ func saveImportedFile(ctx context.Context, session *importclient.Session, key ui
 	return err
 }
 
-func TestFilesOfALostStripeAreCopiedAgainUnlessTheyAreDeleted(t *testing.T) {
+func TestLostStripeKeepsTheSourceOfItsImportedFiles(t *testing.T) {
 	for name, isWaived := range map[string]bool{"before the waiver": false, "after the waiver": true} {
 		t.Run(name, func(t *testing.T) {
 			simulateWith(t, 1, slices.Repeat([]int{1}, spareServerCount), options{editMetadataConfig: enableEncoding}, func(c *cluster, _ []*server) {
@@ -57,41 +57,19 @@ func TestFilesOfALostStripeAreCopiedAgainUnlessTheyAreDeleted(t *testing.T) {
 					require.NoError(c.t, c.tryAcceptLoss(v.ids[0]))
 					time.Sleep(repairTime)
 				}
-				const deletedBeforePass, deletedDuringPass, deletedAfterPass, firstKeptKey = 1, 2, 3, 4
-				deleteFile := func(key uint64) { c.sendToAny(http.StatusAccepted, http.MethodDelete, formatImportedID(key), "") }
-				c.sendToAny(http.StatusServiceUnavailable, http.MethodGet, formatImportedID(firstKeptKey), "")
-				deleteFile(deletedBeforePass)
+				const deletedKey, liveKey = 1, 2
+				c.sendToAny(http.StatusServiceUnavailable, http.MethodGet, formatImportedID(liveKey), "")
+				c.sendToAny(http.StatusAccepted, http.MethodDelete, formatImportedID(deletedKey), "")
 				c.runImportSession(func(session *importclient.Session) {
-					deleteFile(deletedDuringPass)
-					for key := uint64(1); key <= 8; key++ {
-						require.Equal(c.t, key != deletedBeforePass, session.NeedsCopy(key), "key %d", key)
-						if key != deletedBeforePass {
-							require.NoError(c.t, saveImportedFile(c.t.Context(), session, key, "copy"))
-						}
-					}
+					require.Equal(c.t, 7, session.CountMissingFiles())
 				})
-				deleteFile(deletedAfterPass)
-				requireFiles := func() {
-					for key := uint64(1); key < firstKeptKey; key++ {
-						require.NotContains(c.t, c.listStatuses(formatImportedID(key), c.listServers()...), http.StatusOK)
-						c.sendToAny(http.StatusNotFound, http.MethodGet, formatImportedID(key), "")
-					}
-					for key := uint64(firstKeptKey); key <= 8; key++ {
-						c.sendToAny(http.StatusOK, http.MethodGet, formatImportedID(key), "")
-					}
-				}
-				requireFiles()
-				c.waitUntil("the import volume with the lost stripe is dropped", func() bool {
-					time.Sleep(5 * time.Second)
-					return len(c.lookUpFirstNeedle(sourceWithPart).Parts) == 1
-				})
-				requireFiles()
+				c.sendToAny(http.StatusNotFound, http.MethodGet, formatImportedID(deletedKey), "")
 			})
 		})
 	}
 }
 
-func TestImportedFileWhoseHoldersAreLostIsCopiedAgain(t *testing.T) {
+func TestImportedFileWhoseHoldersAreLostIsMissing(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		const keptKey, lostKey = 1, 2
 		require.NoError(c.t, c.reserveVolumeIDs())
@@ -118,12 +96,7 @@ func TestImportedFileWhoseHoldersAreLostIsCopiedAgain(t *testing.T) {
 		c.expect(http.StatusServiceUnavailable, http.MethodGet, survivor, formatImportedID(lostKey), "")
 
 		c.runImportSession(func(session *importclient.Session) {
-			require.False(c.t, session.NeedsCopy(keptKey))
-			require.True(c.t, session.NeedsCopy(lostKey))
-			require.NoError(c.t, saveImportedFile(c.t.Context(), session, lostKey, "saved"))
+			require.Equal(c.t, 1, session.CountMissingFiles())
 		})
-		c.waitUntilRepaired()
-		c.expectEverywhere(http.StatusOK, formatImportedID(keptKey), "saved")
-		c.expectEverywhere(http.StatusOK, formatImportedID(lostKey), "saved")
 	})
 }

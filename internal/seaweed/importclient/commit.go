@@ -38,8 +38,8 @@ type publication struct {
 	// file is 0 until encoded is saved.
 	file    uint64
 	garbage []uint64
-	// releasable has the entries of encoded that are to lose their superseded files.
-	releasable []needlemap.Entry
+	// removedKeys are those of the entries that have a superseded file and no file.
+	removedKeys []uint64
 }
 
 // Commit publishes the changes that were made before the call. Every later read reflects them, if the
@@ -49,9 +49,9 @@ func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
 	defer s.commitMutex.Unlock()
 	err := s.finishPublication(ctx)
 	// The superseded files that one publication releases take another.
-	for count, isLast := 1, false; err == nil && !isLast; count++ {
+	for isLast := false; err == nil && !isLast; {
 		s.pending = s.startPublication(options)
-		isLast = count == 2 || s.pending == nil || len(s.pending.releasable) == 0
+		isLast = s.pending == nil || len(s.pending.removedKeys) == 0
 		err = s.finishPublication(ctx)
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 	entries := s.mergeChangesLocked()
 	started := &publication{
 		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched,
-		garbage: s.garbage, releasable: s.listReleasableEntriesLocked(entries),
+		garbage: s.garbage, removedKeys: s.tombstones.listSupersededRemovals(entries),
 	}
 	s.isDirty, s.unpublishedBytes, s.unpublishedCount, s.garbage = false, 0, 0, nil
 	return started
@@ -106,40 +106,35 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	if err := s.deleteFiles(ctx, garbage); err != nil {
 		return err
 	}
-	if err := s.releaseSupersededFiles(ctx, p.releasable); err != nil {
+	if err := s.releaseSupersededFiles(ctx, p.removedKeys); err != nil {
 		return err
 	}
 	s.mapFile, s.mapVersion, s.pending = p.file, s.mapVersion+1, nil
 	return nil
 }
 
-// releaseSupersededFiles drops the superseded files of published, which are entries of the current map, unless they have a tombstone.
-// A delete whose tombstone comes later finds that map before it is acknowledged. It then deletes the entry's file, or is recorded.
-func (s *Session) releaseSupersededFiles(ctx context.Context, published []needlemap.Entry) error {
-	if len(published) == 0 {
+// releaseSupersededFiles drops the superseded files of keys that have no file in the published map, unless they have a tombstone.
+// A delete whose tombstone comes later finds that map before it is acknowledged, and is recorded.
+func (s *Session) releaseSupersededFiles(ctx context.Context, keys []uint64) error {
+	if len(keys) == 0 {
 		return nil
 	}
 	response, err := s.lease.cluster.lookUp(ctx, s.lease.volume, true)
 	if err != nil {
 		return err
 	}
-	var deletedCopies []uint64
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	current := newTombstones(response)
 	s.tombstones.parts, s.tombstones.lastPart = current.parts, current.lastPart
 	s.tombstones.addRecorded(response.State)
-	for _, expected := range published {
-		switch entry, _ := s.findLocked(expected.Key); {
-		case entry.File != expected.File: // A delete in the published map would miss this file.
-		case s.isReleasableLocked(entry):
+	for _, key := range keys {
+		if entry, _ := s.findLocked(key); s.tombstones.describe(entry).State == Removed {
 			entry.Superseded = 0
 			s.putLocked(entry)
-		case entry.File != 0 && s.tombstones.hasFile(entry.Superseded):
-			deletedCopies = append(deletedCopies, entry.File)
 		}
 	}
-	s.mutex.Unlock()
-	return s.deleteFiles(ctx, deletedCopies)
+	return nil
 }
 
 func (s *Session) publish(ctx context.Context, p *publication, mapVersion uint64) (*protocol.ImportState, error) {

@@ -69,9 +69,7 @@ func (s *Session) supersedesExpiringFile(key uint64, cookie uint32) bool {
 	previous.File, previous.Superseded = s.omitLostFile(previous.File), s.omitLostFile(previous.Superseded)
 	supersedes := s.isSwitched && previous.Cookie == cookie
 	s.mutex.Unlock()
-	// A commit releases a missing file, so its expiry does not reach the next version.
-	isExpiring := func(file uint64) bool { return !s.missingFiles[file] && s.writer.hasExpiry(file) }
-	return supersedes && (isExpiring(previous.File) || isExpiring(previous.Superseded))
+	return supersedes && (s.writer.hasExpiry(previous.File) || s.writer.hasExpiry(previous.Superseded))
 }
 
 // MayHaveExpired reports whether an expiry after the cutover may be what has deleted an id. Its tombstone equals that

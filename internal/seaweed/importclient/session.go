@@ -114,9 +114,9 @@ func (s *Session) load(ctx context.Context) error {
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
-	s.missingFiles = findMissingFiles(s.entries, response.Parts)
-	s.isDirty = len(s.listReleasableEntriesLocked(s.entries)) > 0
+	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
 	s.loadExpiries(response.Parts)
+	s.missingFiles = findMissingFiles(s.entries, response.Parts)
 	for _, part := range response.Parts {
 		if part.IsLost {
 			s.lostParts = append(s.lostParts, part.Volume)
@@ -305,17 +305,16 @@ func (s *Session) omitLostFile(file uint64) uint64 {
 	return file
 }
 
-// NeedsCopy reports whether key is live, and must be saved again, because one of its files is missing or in a lost part.
+// NeedsCopy reports whether key is live, and gets 503 until it is saved again, because a lost part has one of its files.
 func (s *Session) NeedsCopy(key uint64) bool {
-	if len(s.lostParts)+len(s.missingFiles) == 0 {
+	if len(s.lostParts) == 0 {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry, _ := s.findLocked(key)
 	hasLostFile := s.omitLostFile(entry.File) != entry.File || s.omitLostFile(entry.Superseded) != entry.Superseded
-	hasMissingFile := s.missingFiles[entry.File] || s.missingFiles[entry.ChunkList]
-	return (hasLostFile || hasMissingFile) && s.tombstones.describe(entry).State == Live
+	return hasLostFile && s.tombstones.describe(entry).State == Live
 }
 
 // IsDeleted reports whether an id is known to be deleted through this cluster.

@@ -117,6 +117,16 @@ func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	return described
 }
 
+// listSupersededRemovals returns the keys of the Removed entries that still have a superseded file.
+func (t *tombstones) listSupersededRemovals(entries []needlemap.Entry) (keys []uint64) {
+	for _, entry := range entries {
+		if entry.Superseded != 0 && t.describe(entry).State == Removed {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys
+}
+
 // Snapshot is the published map of a volume, with the deletes that preceded Load.
 type Snapshot struct {
 	IsSwitched bool

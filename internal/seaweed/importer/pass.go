@@ -266,7 +266,12 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 		}
 	}
 	if lostCount > 0 {
-		p.Report(Warning{Volume: volumeID, Cause: fmt.Sprintf("the cluster has lost %d files that this pass has not copied again; import the other replicas, before the waiver of any import volume whose disks are all lost", lostCount)})
+		p.Report(Warning{Volume: volumeID, Cause: fmt.Sprintf("%d files are still in a lost import volume; import the other replicas before its waiver", lostCount)})
+	}
+	if missingCount := p.session.CountMissingFiles(); missingCount > 0 {
+		lostCount += missingCount
+		p.Report(Warning{Volume: volumeID, Cause: fmt.Sprintf(
+			"%d imported files are in a lost stripe or only on lost disks, or were not restored, and no pass copies them; save them from SeaweedFS before you remove the volume", missingCount)})
 	}
 	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), p.copyCount, 0
 	for _, name := range p.history.FinalReplicas {

@@ -23,6 +23,7 @@ type session interface {
 	IsDeleted(key uint64, cookie uint32) bool
 	IsDeleteUnproven(key uint64) bool
 	NeedsCopy(key uint64) bool
+	CountMissingFiles() int
 	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
 	FindExpiry(key uint64) (expiresAtUnix int64)
 	Entries() iter.Seq[importclient.Entry]
@@ -66,6 +67,7 @@ func (s *drySession) Progress() []byte            { return s.progress }
 func (s *drySession) SetProgress(progress []byte) { s.progress = progress }
 func (*drySession) IsDeleted(uint64, uint32) bool { return false }
 func (*drySession) IsDeleteUnproven(uint64) bool  { return false }
+func (*drySession) CountMissingFiles() int        { return 0 }
 func (*drySession) NeedsCopy(uint64) bool         { return false }
 func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }
