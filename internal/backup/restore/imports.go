@@ -70,6 +70,7 @@ func (r *restore) readImportState(ctx context.Context, parts []*repository.Volum
 		return nil, err
 	}
 	state.Revision = 1 // That of the source may count its rebuilds.
+	state.Class = r.resolveImportClass(state, parts).Encode()
 	isUsable, err := r.isMapUsable(ctx, state, parts)
 	if errors.Is(err, repository.ErrDamaged) {
 		const hint = `"smalti admin imports" shows what its loss requires`

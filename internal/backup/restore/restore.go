@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,8 @@ type Config struct {
 	// PublicBuckets are the only buckets that become public. OnPublicBucket, unless nil, gets those that are public in the backup.
 	PublicBuckets  []string
 	OnPublicBucket func(name string)
+	// OnSubstituteCollection, unless nil, gets each collection that is created for an imported volume whose own is not known.
+	OnSubstituteCollection func(source uint32, name string)
 	// SkipsDamage gives up the files that the backup cannot supply, or whose volume takes no more.
 	SkipsDamage bool
 	// OnSkip reports what SkipsDamage gives up. Calls are concurrent.
@@ -71,6 +74,8 @@ type restore struct {
 	// parts has the import volumes that are restored, and importStates a cached readImportState for each of its keys.
 	parts        importVolumes
 	importStates map[uint32]func() (*protocol.ImportState, error)
+	// importClassMutex serializes the changes of collections in repairImportVolumeClass.
+	importClassMutex sync.Mutex
 	// objectFiles has the files that the backup's last index names. It is nil if that is not known.
 	objectFiles names.FileSet
 	// segmentSlots and uploadSlots have an element for each segment and each upload in progress.

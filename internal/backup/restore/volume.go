@@ -180,6 +180,9 @@ func (r *restore) createVolume(ctx context.Context, summary *repository.VolumeSu
 			return err
 		}
 		description.Import = state
+		if err := r.repairImportVolumeClass(ctx, description); err != nil {
+			return fmt.Errorf("restore the collection of the imported volume %d: %w", state.Source, err)
+		}
 	}
 	return r.changeRestore(ctx, &protocol.ChangeRestoreRequest{
 		Action: protocol.ChangeRestoreRequest_CREATE_VOLUME, Volume: description, NextKey: nextKey, SizeBytes: summary.LiveBytes + overheadBytesPerFile*summary.LiveCount,

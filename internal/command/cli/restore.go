@@ -159,6 +159,9 @@ func (c *RestoreCommand) restoreCluster(ctx context.Context, source restore.Sour
 				fmt.Fprintf(os.Stderr, "Omitted: the public access to the bucket %s. Unless it was made private, name it in --public-buckets.\n", name)
 			}
 		},
+		OnSubstituteCollection: func(source uint32, name string) {
+			fmt.Fprintf(os.Stderr, "The backup lacks the collection of the imported volume %d. Its files are in the new collection %s, with the same privacy.\n", source, name)
+		},
 		OnSkip: func(volume uint32, cause error) {
 			fmt.Fprintf(os.Stderr, "Skipped files of volume %d: %v\n", volume, cause)
 		},

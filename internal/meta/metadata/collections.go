@@ -78,6 +78,12 @@ func (t transition) classifyImport(state *protocol.ImportState, request *protoco
 	if settings := collections.Get(request.Collection); state.Class == nil && !state.IsSwitched {
 		state.Class = collection.Class{Collection: settings.GetName(), IsPrivate: settings.GetIsPrivate()}.Encode()
 	}
+	if t.version.Get() >= version.Cluster5 && !collections.HasClass(collection.DecodeClass(state.Class)) {
+		requested := collection.Class{Collection: request.Collection, IsPrivate: state.Class.GetIsPrivate()}
+		if class, isResolved := collections.ResolveImportClass(state.Class, requested); isResolved && class == requested {
+			state.Class = class.Encode()
+		}
+	}
 	// The state is lost with its import volumes, after which forwarded reads must still need tokens.
 	if settings := collections.Get(state.Class.GetCollection()); settings.GetIsPrivate() && listedClass == nil && t.version.Get() >= version.Cluster5 {
 		listing := proto.CloneOf(settings)
@@ -87,12 +93,31 @@ func (t transition) classifyImport(state *protocol.ImportState, request *protoco
 	}
 }
 
+// repairImportClasses stores the results of collection.Set.ResolveImportClass. It raises the revision of every
+// import that has a collection, since a name may be corrupt only on other nodes or in the catalogs.
+func (t transition) repairImportClasses() {
+	for _, source := range t.state.ListImportSources(0, math.MaxInt) {
+		previous, parts := t.getImport(source)
+		if previous.GetClass().GetCollection() == "" {
+			continue
+		}
+		var classes []collection.Class
+		for _, part := range parts {
+			classes = append(classes, part.Class)
+		}
+		class, _ := t.collections.Load().ResolveImportClass(previous.Class, classes...)
+		state := proto.CloneOf(previous)
+		state.Revision, state.Class = previous.Revision+1, class.Encode()
+		t.storeImportState(parts, state)
+	}
+}
+
 // checkClass keeps a volume from having another privacy than its collection.
 func (t transition) checkClass(class collection.Class) error {
 	if class.IsZero() {
 		return nil
 	}
-	if settings := t.collections.Load().Find(class.Collection); settings == nil || settings.IsPrivate != class.IsPrivate {
+	if !t.collections.Load().HasClass(class) {
 		return newInvalidError("no collection matches the class %+v of a new volume", class)
 	}
 	return t.state.CheckFinalized()

@@ -126,7 +126,8 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		result.LastPart = parts[len(parts)-1].ID
 	}
 	if len(parts) == 0 || request.Action == protocol.ChangeImportRequest_ADD_PART && request.Part >= result.LastPart {
-		if command.NewPart != nil {
+		// From version 5 on, no check of the class decides whether the id is used: its name may be corrupt on some nodes only.
+		if command.NewPart != nil && t.version.Get() < version.Cluster5 {
 			command.NewPart.Class = state.Class
 		}
 		if result.Err = t.createVolume(command.NewPart, state); result.Err != nil {

@@ -81,6 +81,9 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
 		t.withdraw(Withdrawal_UNCHECKED_DELETES, 0, 0)
 	}
+	if t.version.Get() < version.Cluster5 && version.Cluster(command.ClusterVersion) >= version.Cluster5 {
+		t.repairImportClasses()
+	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()
 	return nil

@@ -39,7 +39,7 @@ func (t transition) createVolume(request *NewVolume, imported *protocol.ImportSt
 		return err
 	}
 	if imported != nil {
-		volume.State, volume.Import = Draining, imported
+		volume.State, volume.Import, volume.Class = Draining, imported, collection.DecodeClass(imported.Class)
 	}
 	t.publishVolume(nil, volume)
 	return nil

@@ -1,0 +1,44 @@
+package collection
+
+import "github.com/mosaic-lens/smalti/internal/cluster/protocol"
+
+// Release 0.4.0 overwrites the collection name in protocol.ImportState.Class when it loads a snapshot, and copies the
+// result to the classes of the import volumes at the next change of the import. The name keeps its length, and the class its privacy.
+
+// HasClass reports whether a volume may be created with class.
+func (s *Set) HasClass(class Class) bool {
+	settings := s.Find(class.Collection)
+	return settings != nil && settings.IsPrivate == class.IsPrivate
+}
+
+// ResolveImportClass returns the true class of an import, from that of its state and those of its import volumes.
+// It never changes the privacy. If the name cannot be derived, it returns stateClass and false.
+func (s *Set) ResolveImportClass(stateClass *protocol.VolumeClass, volumeClasses ...Class) (_ Class, isResolved bool) {
+	stored := DecodeClass(stateClass)
+	if stored.Collection == "" {
+		return stored, true
+	}
+	isCandidate := func(class Class) bool {
+		return class.IsPrivate == stored.IsPrivate && len(class.Collection) == len(stored.Collection) && !IsReserved(class.Collection) && s.HasClass(class)
+	}
+	// The class of a volume is overwritten later than that of the state, which may have become the name of another collection.
+	for _, class := range volumeClasses {
+		if isCandidate(class) {
+			return class, true
+		}
+	}
+	// A valid name may be that of a collection whose settings a rebuild has lost.
+	if namePattern.MatchString(stored.Collection) {
+		return stored, s.HasClass(stored)
+	}
+	var candidates []Class
+	for _, settings := range s.List() {
+		if class := (Class{settings.Name, settings.IsPrivate, stored.TTLSeconds}); isCandidate(class) {
+			candidates = append(candidates, class)
+		}
+	}
+	if len(candidates) != 1 {
+		return stored, false
+	}
+	return candidates[0], true
+}
