@@ -14,3 +14,6 @@
 
 **A gap in that fix.** A model tester of the latest fixes rebuilt the restored cluster's metadata before the cutover, and 30 of 40 files got 404. The rebuild raises the key limit by which the scheduler recognized a restored volume.
 Now an empty import volume is kept after a rebuild too, until the import is finished (`TestEmptyImportVolumeIsKeptAfterARestoreOrARebuild`).
+
+**Still open,** from the same tester. `restore --exclude` cannot find the chunks of a file whose chunk list is damaged, so a pass copies them (`TestExclusionTakesTheChunksOfADamagedChunkList`).
+No disk of a restored cluster knows that an import volume was dropped, so after a rebuild it counts as lost, and passes are refused (`TestPassSucceedsAfterADropARestoreAndARebuild`).

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/backup/restore"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/cluster"
@@ -84,8 +85,8 @@ func TestPassCopiesTheFilesOfAnImportVolumeThatWasDroppedBeforeTheCutover(t *tes
 	restored.requireNeedles(nil, needles[1:]...)
 }
 
-func TestPassDoesNotServeTheChunksOfADeletedFileAgain(t *testing.T) {
-	t.Parallel()
+// backUpDamagedChunkedFile returns a backup whose segment with chunk, chunked and its chunk list is unreadable, and the source directory of the import.
+func backUpDamagedChunkedFile(t *testing.T) (_ restore.Source, _ string, chunk, chunked fileid.Needle) {
 	s, objects, directory, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), t.TempDir(), listNeedles(3)
 	chunk, chunked, later := needles[0], needles[1], needles[2]
 	old := oldvolume.Create(t, directory, importedVolume, oldvolume.Options{})
@@ -103,10 +104,28 @@ func TestPassDoesNotServeTheChunksOfADeletedFileAgain(t *testing.T) {
 	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(firstPart))
 	require.NoError(t, err)
 	failReads(objects, volume.Segments[0].Name)
+	return source, directory, chunk, chunked
+}
 
+func TestPassDoesNotServeTheChunksOfADeletedFileAgain(t *testing.T) {
+	t.Parallel()
+	source, directory, chunk, chunked := backUpDamagedChunkedFile(t)
 	restored := startSite(t, cluster.Options{}, restoreFlag)
 	require.NoError(t, restored.restoreFrom(source, true))
 	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
 	restored.runCommand(0, "import", "--source-stopped", directory)
 	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
+}
+
+func TestExclusionTakesTheChunksOfADamagedChunkList(t *testing.T) {
+	t.Parallel()
+	source, directory, chunk, chunked := backUpDamagedChunkedFile(t)
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.NoError(t, restored.restoreFrom(source, true, &savedFile{FileInfo: client.FileInfo{ID: chunked.String()}}))
+	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
+	restored.runCommand(0, "import", "--source-stopped", directory)
+	restored.requireNeedles(client.ErrNotFound, chunked)
+	_, err := restored.store.Stat(t.Context(), chunk.String())
+	const title = "The chunks of an excluded chunked file stay readable if its chunk list is damaged"
+	knownbug.ExpectFailure(t, title, "in chain but got nil", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrNotFound) })
 }
