@@ -11,6 +11,7 @@ back up to the other targets, and pass `--raise-ceiling ID`. The flag has a valu
 A ceiling for each target in the log was rejected. Rebuilds are the likeliest way to reach the ceiling, and they forget the targets; and an abandoned target would need a flag too.
 
 **Not covered.** `smalti backup` of release 0.4.0 still raises the ceiling. Metadata that is restored from a copy lacks the targets that were added since.
+A model tester of this fix showed that disks which are rotated at one mount point count as one target, since the log has only hashes of locations. No fix was tried; a `--new-target` at a known location could set the mark that the log may lack targets. `TestBackupKeepsTheCeilingOfAnotherTargetAtTheSameLocation` expects the failure.
 
 **Test.** `TestBackupKeepsTheCeilingOfAnotherTarget`, `TestBackupToTheOnlyTargetRaisesTheCeiling`, `TestBackupRaisesACeilingThatARebuildHasPassed`.
 

@@ -30,6 +30,7 @@ A live client's attempts are equally late. Those that a proxy releases together 
 
 At first a refusal belonged to a key and a content. A model tester of that fix showed two faults. Each attempt of a DeleteObjects from a slow clock met newly written keys, so 8 of 8 calls failed.
 And one refused DELETE let the kept DELETE of another call pass. Now a refusal belongs to the call: its access key, method, target, content and `amz-sdk-invocation-id`.
+The next tester showed that rclone then never passed, since it repeats an upload as a new invocation. A PUT with `Content-MD5` is therefore identified without that id (`TestLateUploadWithADigestPassesInASecondInvocation`). With a clock 60 s slow, rclone passed with its eighth PUT.
 
 With boto3 1.43, kept PUTs, three kept attempts of one PUT and a kept DELETE all got 503. Ten writers, nine of them on one key, with clocks from 10 minutes slow to 5 minutes fast, had no failure in 1,341 writes; 100 took a second attempt.
 So did the AWS CLI's single and multipart uploads and its delete, with a clock 5 minutes slow.

@@ -164,6 +164,21 @@ func TestBackupKeepsTheCeilingOfAnotherTarget(t *testing.T) {
 	})
 }
 
+func TestBackupKeepsTheCeilingOfAnotherTargetAtTheSameLocation(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil), Location: "mount"}).VolumeCeiling
+		config := capture.Config{Target: targettest.NewMemory(nil), Location: "mount", IsNewTarget: true}
+		c.requireBackup(config)
+		c.skipToVolumeID(ceiling)
+		manifest, err := c.runBackup(config)
+		require.NotNil(c.t, manifest, err)
+		record := c.describeCluster().Backup
+		knownbug.ExpectFailure(c.t, "Backup disks that share a mount point share a ceiling on volume ids", `actual +: 0x1ffffff\b`, func(t require.TestingT) {
+			require.Equal(t, ceiling, record.VolumeCeiling)
+		})
+	})
+}
+
 func TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs(t *testing.T) {
 	simulateBootstrap(t, 1, threeServers, newVersionBootstrap(t, version.Cluster4), func(c *cluster, _ []*server) {
 		c.saveFiles(1)

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"strings"
@@ -98,6 +100,25 @@ func TestRefusalOfALateWriteDoesNotLetAnotherCallPass(t *testing.T) {
 	second.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos/other", nil)
 	g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)
 	g.expectStatus(http.StatusOK, "GET", "/photos/other", nil)
+}
+
+// rclone repeats an upload outside its SDK, so each attempt has another invocation id.
+func TestLateUploadWithADigestPassesInASecondInvocation(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	late := g.withClockOffset(-time.Minute)
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	g.expectStatus(http.StatusOK, "PUT", "/photos/cover", nil)
+	putContent := func(expectedStatus int, content, invocationID string) {
+		digest := md5.Sum([]byte(content))
+		late.expectStatus(expectedStatus, "PUT", "/photos/cover", []byte(content),
+			"Content-MD5", base64.StdEncoding.EncodeToString(digest[:]), "amz-sdk-invocation-id", invocationID, "amz-sdk-request", "attempt=1")
+	}
+	putContent(http.StatusServiceUnavailable, "late", "first")
+	late = g.withClockOffset(-time.Minute + time.Second) // A reply to a refusal has a later date.
+	putContent(http.StatusServiceUnavailable, "else", "second")
+	putContent(http.StatusOK, "late", "third")
+	require.Equal(t, "late", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
 }
 
 func TestSlowUploadIsNotLate(t *testing.T) {

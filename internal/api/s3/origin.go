@@ -51,9 +51,13 @@ func (r *request) newOrigin() *origin {
 
 // hashContent covers only what a client keeps when it repeats a request.
 func hashContent(r *request, accessKeyID string) uint64 {
+	invocationID := r.Header.Get("Amz-Sdk-Invocation-Id")
+	if r.Method == http.MethodPut && r.Header.Get("Content-Md5") != "" {
+		invocationID = "" // The digest identifies the upload, which rclone repeats as a new invocation.
+	}
 	hash := xxh3.HashStringSeed(accessKeyID, uint64(r.ContentLength))
 	for _, value := range [...]string{
-		r.Method, r.path.Bucket, r.path.Key, r.URL.RawQuery, r.Header.Get("Amz-Sdk-Invocation-Id"),
+		r.Method, r.path.Bucket, r.path.Key, r.URL.RawQuery, invocationID,
 		r.Header.Get(signature.PayloadHeader), r.Header.Get("Content-Md5"), r.Header.Get("X-Amz-Checksum-Crc32"),
 	} {
 		hash = xxh3.HashStringSeed(value, hash)
