@@ -30,6 +30,8 @@ type ClaimingUploader struct {
 	limiter    limiter
 	// deleteLimiter is separate, because uploads also wait for the metadata nodes and the volume servers.
 	deleteLimiter limiter
+	// bulkDeleteLimiter is for calls with several keys, since one of them can exceed a whole limit.
+	bulkDeleteLimiter limiter
 }
 
 // NewClaimingUploader is for the packages of this module.
@@ -59,8 +61,15 @@ func (u *ClaimingUploader) RunLimited(ctx context.Context, write func() error) e
 }
 
 // RunLimitedDelete is RunLimited for a call that waits only for the owner, and counts as keyCount calls.
-func (u *ClaimingUploader) RunLimitedDelete(ctx context.Context, keyCount int, write func() error) error {
-	return u.deleteLimiter.runUntilStalled(ctx, timeouts.Request, max(keyCount, 1), write, nil)
+// write calls beginWait when it starts to wait for its own client, and calls the result once, when that wait ends.
+func (u *ClaimingUploader) RunLimitedDelete(ctx context.Context, keyCount int, write func(beginWait func() func()) error) error {
+	selected, weight := &u.deleteLimiter, 1
+	if keyCount > 1 {
+		selected, weight = &u.bulkDeleteLimiter, keyCount
+	}
+	return selected.runUntilStalled(ctx, timeouts.Request, weight, func() error {
+		return write(func() func() { return selected.beginExternalWait(weight) })
+	}, nil)
 }
 
 func (u *ClaimingUploader) claimTargets(ctx context.Context, targets ...target) error {

@@ -61,7 +61,7 @@ func TestLimitOfDeletesCountsTheirKeys(t *testing.T) {
 		for range 100 {
 			callers.Go(func() {
 				for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
-					err := uploader.RunLimitedDelete(t.Context(), 1000, func() error { return server.call(t.Context()) })
+					err := uploader.RunLimitedDelete(t.Context(), 1000, func(func() func()) error { return server.call(t.Context()) })
 					if err == nil {
 						successCount.Add(1)
 					}
@@ -73,6 +73,42 @@ func TestLimitOfDeletesCountsTheirKeys(t *testing.T) {
 		}
 		callers.Wait()
 		require.GreaterOrEqual(t, successCount.Load(), int64(duration/requestTime))
-		require.Zero(t, uploader.deleteLimiter.runningCount.Load())
+		require.Zero(t, uploader.bulkDeleteLimiter.runningCount.Load())
+	})
+}
+
+func TestBulkDeleteDelaysOnlyBulkDeletesAndNotWhileItWaitsForItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const phaseDuration = 5 * time.Second
+		uploader := new(Client).NewClaimingUploader(nil)
+		deleteKeys := func(keyCount int) error {
+			return uploader.RunLimitedDelete(t.Context(), keyCount, func(func() func()) error { return nil })
+		}
+		for range 20 { // The initial limits decay.
+			require.NoError(t, deleteKeys(1))
+			require.NoError(t, deleteKeys(2))
+			time.Sleep(targetLatency)
+		}
+		var caller sync.WaitGroup
+		defer caller.Wait()
+		caller.Go(func() {
+			assert.NoError(t, uploader.RunLimitedDelete(t.Context(), 1000, func(beginWait func() func()) error {
+				endWait := beginWait()
+				time.Sleep(phaseDuration)
+				endWait()
+				beginWait()() // A wait shorter than stallDelay releases nothing.
+				time.Sleep(phaseDuration)
+				return nil
+			}))
+		})
+		synctest.Wait()
+		require.NoError(t, deleteKeys(2), "while the first call waits for its client")
+
+		time.Sleep(phaseDuration)
+		require.ErrorIs(t, deleteKeys(2), errOverloaded, "while the first call waits for the owner")
+		require.NoError(t, deleteKeys(1))
+
+		caller.Wait()
+		require.Zero(t, uploader.bulkDeleteLimiter.runningCount.Load())
 	})
 }

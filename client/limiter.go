@@ -116,6 +116,24 @@ func (l *limiter) runUntilStalled(ctx context.Context, timeout time.Duration, we
 	return err
 }
 
+// beginExternalWait is for a running call with weight that waits for something other than the servers. From stallDelay
+// until endWait, the call does not count. It then counts again at once, so that it delays new calls instead of itself.
+func (l *limiter) beginExternalWait(weight int) (endWait func()) {
+	released := make(chan struct{})
+	timer := time.AfterFunc(stallDelay, func() {
+		defer close(released)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.release(weight)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-released
+			l.runningCount.Add(int32(weight))
+		}
+	}
+}
+
 var errRefused = rpc.Errorf(rpc.Overloaded, "%w", errOverloaded)
 
 func (l *limiter) acquire(ctx context.Context, timeout time.Duration, weight int) bool {

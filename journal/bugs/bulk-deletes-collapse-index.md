@@ -16,6 +16,8 @@
 
 **Failed attempts.** The first three fixes alone left PUTs at over 3 s. A weight of one for each 8 or 32 keys let a new gateway admit 33 or 128 requests, and a lower initial limit coincided with more refusals of single deletes.
 
+**Regression,** found by a model tester of this fix. One DeleteObjects whose client had become unreachable kept its weight during the probe, so all deletes at its gateway got 503 for 10 s. A delete now stops counting after 400 ms of a probe, and counts again when the probe ends. Requests with several keys also have their own limit, so they cannot take that of single deletes. `TestBulkDeleteDelaysOnlyBulkDeletesAndNotWhileItWaitsForItsClient` in `client` shows both.
+
 **Measured** once each, for 10 s, on 8 cores of a saturated machine, so the figures are rough.
 
 | Callers | DeleteObjects 200 / 503 | Median | Longest PUT at another gateway |

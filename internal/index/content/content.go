@@ -71,7 +71,7 @@ func (s *Store) RunLimited(ctx context.Context, write func() error) error {
 }
 
 // RunLimitedDelete is RunLimited for a write that deletes keyCount keys. It has a limit of its own.
-func (s *Store) RunLimitedDelete(ctx context.Context, keyCount int, write func() error) error {
+func (s *Store) RunLimitedDelete(ctx context.Context, keyCount int, write func(beginWait func() func()) error) error {
 	return s.uploader.RunLimitedDelete(ctx, keyCount, write)
 }
 

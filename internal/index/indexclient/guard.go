@@ -37,6 +37,20 @@ func WithOrigin(ctx context.Context, origin Origin) context.Context {
 	return context.WithValue(ctx, originKey{}, origin)
 }
 
+type probeObserverKey struct{}
+
+// WithProbeObserver returns a context whose operations call beginProbe before each probe of their origin, and its result after it.
+func WithProbeObserver(ctx context.Context, beginProbe func() (endProbe func())) context.Context {
+	return context.WithValue(ctx, probeObserverKey{}, beginProbe)
+}
+
+func probeOrigin(ctx context.Context, origin Origin) error {
+	if beginProbe, hasObserver := ctx.Value(probeObserverKey{}).(func() func()); hasObserver {
+		defer beginProbe()()
+	}
+	return origin.ProbeClient(ctx)
+}
+
 // newRequest gives an operation that has a fence the largest guard, so that its size is an upper bound.
 func newRequest(ctx context.Context, operation *schema.Operation) *request {
 	r := &request{ctx: ctx, operation: operation, done: make(chan struct{})}
@@ -140,7 +154,7 @@ func (c *Client) waitForResults(ctx context.Context, requests []*request) error 
 	if len(unsent) == 0 {
 		return nil
 	}
-	if err := unsent[0].origin.ProbeClient(ctx); err != nil {
+	if err := probeOrigin(ctx, unsent[0].origin); err != nil {
 		return rpc.Errorf(rpc.Unavailable, "the write was not applied, because its client may have given up and sent a later one: %w", err)
 	}
 	c.requeueRequests(unsent)

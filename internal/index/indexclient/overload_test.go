@@ -135,3 +135,20 @@ func TestBatchesShrinkUntilTheIndexAppliesThemInTime(t *testing.T) {
 		require.Equal(t, maxRequestCount, client.requestLimit)
 	})
 }
+
+func TestProbeObserverSeesTheDurationOfEachProbe(t *testing.T) {
+	runWithIndex(t, func(t *testing.T, x *testIndex) {
+		client, stop := x.startSecondClient(time.Millisecond)
+		defer stop()
+		origin := &probedOrigin{probeDelay: 2 * time.Second}
+		origin.evidenceTime.Store(new(time.Now().Add(-time.Second)))
+		var durations []time.Duration
+		ctx := WithProbeObserver(WithOrigin(x.newContext(10*time.Second), origin), func() func() {
+			startTime := time.Now()
+			return func() { durations = append(durations, time.Since(startTime)) }
+		})
+		_, err := client.ApplyOperations(ctx, x.newDeletions("key", 2)...)
+		assert.NoError(t, err)
+		assert.Equal(t, []time.Duration{origin.probeDelay}, durations)
+	})
+}

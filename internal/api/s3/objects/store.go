@@ -35,7 +35,7 @@ type Index interface {
 type Files interface {
 	SaveFile(context.Context, io.Reader) (content.File, error)
 	RunLimited(ctx context.Context, write func() error) error
-	RunLimitedDelete(ctx context.Context, keyCount int, write func() error) error
+	RunLimitedDelete(ctx context.Context, keyCount int, write func(beginWait func() func()) error) error
 	ReleaseFile(content.File)
 	OpenRange(ctx context.Context, fileID []byte, offset, length int64) (io.ReadCloser, error)
 }

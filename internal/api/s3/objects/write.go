@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/index/content"
+	"github.com/mosaic-lens/smalti/internal/index/indexclient"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/process/audit"
 )
@@ -168,11 +169,15 @@ func (s *Session) DeleteObjects(ctx context.Context, bucketName string, deletion
 		if err := s.recordEvents(ctx, events...); err != nil {
 			return err
 		}
+		var writeCtx context.Context
 		limit := func(ctx context.Context, write func() error) error {
-			return s.store.config.Files.RunLimitedDelete(ctx, len(pending), write)
+			return s.store.config.Files.RunLimitedDelete(ctx, len(pending), func(beginWait func() func()) error {
+				writeCtx = indexclient.WithProbeObserver(ctx, beginWait)
+				return write()
+			})
 		}
 		return runLimited(ctx, limit, func() (err error) {
-			pending, err = s.applyDeletions(ctx, bucket.Id, pending)
+			pending, err = s.applyDeletions(writeCtx, bucket.Id, pending)
 			return err
 		})
 	})
