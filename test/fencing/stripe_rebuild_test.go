@@ -77,6 +77,9 @@ func TestRebuildKeepsAnEncodedVolume(t *testing.T) {
 
 func TestRebuildWithoutAnyDescriptorKeepsTheSavedFiles(t *testing.T) {
 	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
+		for _, s := range v.listServers() { // The power loss would undo the erasure of the full replicas, which then supply the files.
+			require.NoError(v.t, s.mounts[0].Load().SyncDir("/data"))
+		}
 		plan := v.recoverAfterDamage(func(device disk) {
 			v.removeFiles(device, ".manifest")
 			v.removeFiles(device, ".shard")
