@@ -13,6 +13,7 @@ var _ = register(&faults, fault{name: "lost index", severity: disaster, needsInd
 	defer s.cutPower(drawSubset(s, nodes, len(nodes)/2+1)...)()
 	s.sleepDuringFault()
 	defer s.cutPower(nodes...)()
+	s.round.isRestoringIndex = true
 	s.waitUntilResolved(func() (err error) {
 		if s.index.restorePoint, err = s.findRestorePoint(); err != nil {
 			return err
@@ -30,6 +31,7 @@ var _ = register(&faults, fault{name: "lost index", severity: disaster, needsInd
 		}
 		return nil
 	})
+	s.round.isRestoringIndex = false
 	s.index.prefixes = filterElements(s.index.prefixes, func(p *objectPrefix) bool { return p.isChecked })
 	s.index.hasUnauditedRestore = true
 	return true

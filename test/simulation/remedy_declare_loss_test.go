@@ -13,7 +13,7 @@ import (
 
 // A waiver is refused without it. Afterwards the lost disks may turn up. They must then be refused.
 var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin (recover --declare-loss|accept-loss)`), priority: 40, apply: func(s *simulation, _ [][]string) error {
-	if s.round.appliedRemedies["declare the loss"] || !s.hasLostVolumeDisk() && !s.hasReservedIDs() && !s.hasUnrecordedVolume() {
+	if s.round.appliedRemedies["declare the loss"] || s.round.isRestoringIndex || !s.hasLostVolumeDisk() && !s.hasReservedIDs() && !s.hasUnrecordedVolume() {
 		return errNotApplicable
 	}
 	volumes, err := s.listVolumes()

@@ -33,6 +33,8 @@ type round struct {
 	absentServers
 	// endLastingFault checks and ends the round's lasting fault. It is nil without one.
 	endLastingFault func()
+	// isRestoringIndex is set during a runbook that runs beside other faults. The absent servers then return, so the operator declares no loss.
+	isRestoringIndex bool
 	// appliedRemedies has the names of those that have succeeded.
 	appliedRemedies map[string]bool
 	// interruptionTime is the end of the last remedy that failed while a crash was injected. The cluster's time to converge starts after its last fault.
