@@ -268,19 +268,24 @@ One entry for each bug, grouped by the code that its fix changed most.
 
 ## Found before release 0.4.1
 
+- [The Go client could delete a saved file under an id that it had abandoned](abandoned-id-deleted-saved-file.md)
 - [The client did not delete an abandoned id whose read got 503](abandoned-id-waited-for-its-read.md)
 - [With an `assign` token, an abandoned private file was never deleted](abandoned-private-file-stays.md)
 - [An admin command with several steps could refuse its own effect](admin-command-refused-its-own-steps.md)
 - [The index's archiver trusted a file that it had seen](archiver-trusts-seen-files.md)
 - [An assign token wrote into the index's archive](assign-token-writes-reserved-collection.md)
 - [An audit record was joined to a torn one, or skipped](audit-record-is-joined-or-skipped.md)
+- [A backlog of deletes was served out of order](backlog-of-deletes-is-served-out-of-order.md)
+- [A backup adopted objects that a mount had hidden](backup-adopts-hidden-objects.md)
 - [A confirmation erased files that no backup had reported](backup-confirms-unreported-erasure.md)
+- [A backup deleted files of other programs](backup-deletes-foreign-files.md)
 - [A backup erased the names of deleted objects before it reported their mass delete](backup-erases-names-before-report.md)
 - [A backup took a waived volume for deleted files](backup-erases-waived-volume.md)
 - [A backup failed on ordinary S3 stores](backup-gives-up-on-s3-store.md)
 - [A backup ignored the history of the name index](backup-ignores-index-history.md)
 - [A backup in an outage omitted readable files, and hid imported ones](backup-in-an-outage-omits-too-much.md)
 - [A backup kept deleted files for good](backup-keeps-unnamed-objects.md)
+- [A backup to one target lifted the ceiling of the others](backup-lifts-ceiling-of-other-targets.md)
 - [A backup did not count deleted empty S3 objects](backup-misses-deleted-empty-objects.md)
 - [A backup copied nothing without the archive of the name index](backup-needs-index-archive.md)
 - [A backup succeeded without unknown volumes](backup-omits-unknown-volumes.md)
@@ -288,6 +293,8 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A backup to an unmounted target succeeded](backup-to-unmounted-target.md)
 - [A bad sector failed all blocks of a shard's read](bad-sector-fails-whole-shard-read.md)
 - [One bucket with large rules stopped the restore](bucket-configuration-blocks-restore.md)
+- [Concurrent DeleteObjects collapsed the name index](bulk-deletes-collapse-index.md)
+- [The uploads of a batch of commits were answered one after another](callbacks-of-a-batch-run-in-sequence.md)
 - [A caller's pool stayed collapsed after an outage](caller-pool-stays-collapsed.md)
 - [A client learned the other metadata nodes 10 s late](client-learns-members-late.md)
 - [A backward correction of the clocks stopped the index's archive](clock-correction-stops-index-work.md)
@@ -304,11 +311,15 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
 - [`cors-origins` accepted values that no browser sends](cors-origin-matched-no-browser.md)
 - [One damaged object of the index stopped the whole restore](damaged-index-blocks-restore.md)
+- [`delete-unreadable --yes` deleted one file per run](delete-unreadable-deleted-one-file-per-run.md)
+- [`--deleted-since` changed the ETag of an object](deleted-since-changes-etag.md)
 - [`--deleted-since` changed expiries and versions](deleted-since-changes-files.md)
+- [`--deleted-since --ids` respelled imported ids](deleted-since-respells-imported-ids.md)
 - [`--deleted-since` saved no damaged S3 object](deleted-since-skips-damaged-objects.md)
 - [Nodes and commands exceeded their limit on descriptors](descriptors-exceeded-their-limit.md)
 - [A refused copy of a disk removed the original's journal on flash](disk-copy-removes-external-journal.md)
 - [After a migration and a rebuild, the ids of a dropped volume got 503 instead of 404](drop-erased-before-the-finalize.md)
+- [A pass took a lost import volume for deleted files](dropped-import-volume-counts-as-deletes.md)
 - [An earlier declaration of loss keeps files at 503 after a rebuild with every server](earlier-declaration-defeats-second-rebuild.md)
 - [An earlier state of the index made a private bucket public](earlier-index-restores-public-bucket.md)
 - [A node of an earlier restore halted the index](earlier-restore-halts-index.md)
@@ -318,8 +329,10 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An empty `--secret-file` passed the check for empty values](empty-secret-file.md)
 - [A second rebuild serves deleted files after empty servers took the absent addresses](empty-servers-end-wait-for-deletes.md)
 - [Some encodings failed at every attempt](encodings-that-never-end.md)
+- [An error printed the token](error-prints-token.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
 - [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
+- [The id of a failed upload gets 503 after a restart of the metadata](failed-upload-keeps-503.md)
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
 - [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
 - [A file id got two owners in the index](file-id-gets-two-owners.md)
@@ -348,7 +361,9 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A write at the end of an index outage was backdated](index-write-is-backdated.md)
 - [A test of the retained journal fails rarely in its setup](journal-test-fails-in-its-setup.md)
 - [One volume server without the new token key failed a quarter of the S3 GETs](lagging-key-fails-s3-reads.md)
+- [A last intact copy on a retired replica was offered late](last-copy-waits-for-comparisons.md)
 - [A late copy of an admin command undid a later command](late-admin-command-undoes-later-one.md)
+- [A restored index stops with three intact nodes (open)](late-founders-stop-restored-index.md)
 - [An S3 write without an answer replaced a later one](late-s3-write-replaces-later-one.md)
 - [Limits of the import and the backup that stay](limits-of-direct-requests-and-backups.md)
 - [`ls --except` missed an id that follows digits](list-misses-id-after-digits.md)
@@ -382,6 +397,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [An assign with `rack` used a rack in maintenance](rack-assign-ignores-maintenance.md)
 - [A rebuild answered 404 for the files of disks that no source listed](rebuild-denies-files-of-unlisted-disks.md)
 - [A rebuild fenced a disk that it had read](rebuild-fences-its-source.md)
+- [A rebuild forgot the ceiling on volume ids](rebuild-forgets-ceiling.md)
 - [A rebuild forgot the removed disks](rebuild-forgets-removed-disks.md)
 - [A rebuild from replaced servers serves deleted files](rebuild-from-replaced-servers.md)
 - [A rebuild without one server leaves the last uploads undecided](rebuild-leaves-files-undecided.md)
@@ -398,6 +414,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Restarted index nodes took the time of two wrong clocks](restarted-index-takes-wrong-clocks.md)
 - [One wrong clock changed lifetimes at a restarted metadata node](restarted-node-forgets-agreed-time.md)
 - [A restore cut the names that release 0.1.0 had stored](restore-cut-windows-paths.md)
+- [A restore published the forwarded files of a private collection](restore-publishes-forwarded-files.md)
 - [A restore served the deleted files of a dropped volume](restore-revives-dropped-volume.md)
 - [A restore brought deleted imported files back](restore-revives-imported-files.md)
 - [A restore revived revoked S3 access keys](restore-revives-revoked-access-keys.md)
@@ -430,9 +447,13 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The loss of one of two zones stopped all uploads](single-rack-zone-takes-no-uploads.md)
 - [Skipped volume ids stay unknown although every disk has returned](skipped-ids-wait-for-erasure.md)
 - [A skipped map left an imported volume at 503](skipped-import-map.md)
+- [A restore of an earlier index kept the counts of omitted objects](skipped-index-keeps-object-counts.md)
+- [Every write failed while the index's commits were slow](slow-commits-fail-index-writes.md)
 - [A long file was never restored over a slow link](slow-link-blocks-restore.md)
 - [A slow clock lowered the stated time of a file](slow-server-lowers-stated-time.md)
+- [The load of a snapshot corrupted the collection of an import](snapshot-load-corrupts-import-collection.md)
 - [A sparse copy of a disk hid all later garbage](sparse-copy-hides-garbage.md)
+- [A stale node can block a repeated restore of the index (open)](stale-node-blocks-repeated-restore.md)
 - [One new bucket removed the objects of a replaced index from a restore](start-empty-drops-objects-from-restore.md)
 - [`smalti stat` failed during outage reads](stat-fails-during-outage-reads.md)
 - [The status was healthy with too many shards in one zone](status-hides-concentrated-stripes.md)
@@ -453,6 +474,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A repeated tus upload succeeded with the id of a deleted file](tus-returned-a-deleted-file.md)
 - [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
 - [One unavailable volume kept a backup from completing](unavailable-volume-stops-backup.md)
+- [An undecided file of the archive blocked the index](undecided-archive-file-blocks-index.md)
 - [The status did not say that skipped ids wait for a removed disk](unknown-ids-omit-removed-disks.md)
 - [An unreadable object stopped the restore, the verification and the repair](unreadable-object-blocks-restore.md)
 - [Changes after release 0.4.0 had no cluster version](unversioned-changes-after-release.md)
@@ -460,7 +482,10 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Upgraded gateways starved one of 0.4.0](upgraded-gateways-starve-old-gateway.md)
 - [`Upload` never left an unreachable volume](upload-stays-in-unreachable-volume.md)
 - [Uploads that waited for space failed those of other collections](uploads-without-space-filled-the-gateway.md)
+- [`admin volumes` printed a tolerance that the node had not sent](volumes-prints-absent-tolerance.md)
+- [Deletes that waited for the `outage-read-lease` filled a gateway's connections](waiting-deletes-fill-gateway-connections.md)
 - [S3 PUTs that waited in an outage failed deletes](waiting-s3-puts-failed-deletes.md)
 - [A waiver discarded an import's map although its stripe was intact](waiver-discarded-map-in-stripe.md)
+- [A waiver during a restore gave up intact volumes](waiver-ends-restore-of-intact-volumes.md)
 - [A waiver made the forwarded files of a private collection public](waiver-publishes-private-imported-files.md)
 - [Any cookie deleted an empty forwarded file](wrong-cookie-deletes-empty-forwarded-file.md)

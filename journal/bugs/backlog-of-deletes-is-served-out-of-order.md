@@ -26,3 +26,5 @@ The limit falls only while some delete succeeds.
 **Cost.** During a purge beyond the capacity, every delete of a Go client waits for up to 700 ms, also one that is refused.
 In one run each of the `client` case of `make test-purge`, on a busy machine at 10,000 deletes a second, no upload or read failed, and 48% of the deletes succeeded before the fix and 74% after.
 The `gateway` case failed on that machine, at a load average of 150, with both binaries: 8,000 and 11,600 of 13,500 uploads failed before the fix, and 9,100 and 13,100 after. It needs a run on idle cores.
+
+A model tester of this fix suspected that a purge through a gateway had become slower. In three pairs of that case of `test/purge`, side by side on a nearly idle machine, it deleted 46,000, 59,000 and 56,000 files, and 49,000, 54,000 and 47,000 before. One run of each build failed: 3 requests with the fix, and 154 without.

@@ -13,3 +13,5 @@
 **Test.** `TestWritesContinueWhileCommitsAreSlow`.
 
 **Cost.** While commits are slow, a node has up to six reports in flight, and can take 1.4 s to refuse a write. With fsyncs of 300 ms, the first write after an idle time took up to 1.8 s in simulated time, and 3.9 s if it opened a lease.
+
+**Open.** A model tester of this fix saw writes succeed with fsyncs of 350 ms and fail with 450 ms, where release 0.4.0 took 11 s. No further fix was tried. `TestWritesContinueWhileSyncsTakeHalfASecond` expects the failure.

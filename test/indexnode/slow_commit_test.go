@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestWritesContinueWhileCommitsAreSlow(t *testing.T) {
@@ -18,17 +19,7 @@ func TestWritesContinueWhileCommitsAreSlow(t *testing.T) {
 			t.Run(fmt.Sprint(faults, syncDelay), func(t *testing.T) {
 				runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
 					gateway := s.startGateway(t)
-					for _, h := range s.hosts[:faults.stoppedCount] {
-						h.crashNode(vfs.KeepUnsynced)
-					}
-					for _, h := range s.hosts[faults.stoppedCount:][:faults.slowCount] {
-						h.disk.SetHook(func(operation vfs.Operation, _ string) error {
-							if operation == vfs.OperationSync {
-								time.Sleep(syncDelay)
-							}
-							return nil
-						})
-					}
+					s.stopAndSlowNodes(faults.stoppedCount, faults.slowCount, syncDelay)
 					for _, idleTime := range []time.Duration{2 * time.Second, 0, 0, 0, 7 * time.Second, 0, time.Second} {
 						time.Sleep(idleTime)
 						startTime := time.Now()
@@ -42,4 +33,33 @@ func TestWritesContinueWhileCommitsAreSlow(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (s *clockSimulation) stopAndSlowNodes(stoppedCount, slowCount int, syncDelay time.Duration) {
+	for _, h := range s.hosts[:stoppedCount] {
+		h.crashNode(vfs.KeepUnsynced)
+	}
+	for _, h := range s.hosts[stoppedCount:][:slowCount] {
+		h.disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				time.Sleep(syncDelay)
+			}
+			return nil
+		})
+	}
+}
+
+func TestWritesContinueWhileSyncsTakeHalfASecond(t *testing.T) {
+	var writeErr error
+	runClockSimulation(t, func(t *testing.T, s *clockSimulation) {
+		gateway := s.startGateway(t)
+		s.stopAndSlowNodes(2, 1, 500*time.Millisecond)
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, writeErr = gateway.ApplyOperation(ctx, newPut(s.bucketID, "photo", 1))
+	})
+	knownbug.ExpectFailure(t, "S3 and tus writes fail while the index's syncs take about half a second", "no majority of the index nodes has reported its clock", func(t require.TestingT) {
+		require.NoError(t, writeErr)
+	})
 }
