@@ -11,6 +11,11 @@
 **A gap in that fix.** A model tester of the fixes left an old copy of `data/` below the mount point. One run wrote there, and the next accepted the disk for its older objects: 60 of 100 files were missing.
 A backup now also needs one of the newest records or index files that the last manifest names. `--repair` exempts its volumes, and verify and restore keep the weaker check, so that a real loss of those objects blocks nothing for good.
 
-**Test.** `TestBackupRefusesAnOutdatedCopyOfItsDataDirectory`, `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
+**A second gap.** The refusal named only the last generation. After two runs without the disk and a copy of that directory, the backup exited with 0 without 30 of 100 files.
+The check now covers each generation in which the manifest names a record or an index file, at one listing each before and after the run, and the refusal asks for all of `data/`.
+
+**Open.** A generation that has only segments left is named by records alone, and reading all of those in each run was not tried. `TestBackupRefusesADataDirectoryWithoutEarlierSegments` shows that missing segments pass.
+
+**Test.** `TestBackupRefusesADataDirectoryWithoutAnEarlierGeneration`, `TestBackupRefusesAnOutdatedCopyOfItsDataDirectory`, `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
 
 **Cost.** One listing and one read of the record for each changed volume, and the same for each adopted one. Not measured.

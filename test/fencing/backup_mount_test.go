@@ -1,8 +1,10 @@
 package fencing
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/target"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // hideData removes the objects below "data/" whose names have suffix, as a mount or an unmount does, and returns them.
@@ -80,6 +83,55 @@ func TestBackupRefusesAnOutdatedCopyOfItsDataDirectory(t *testing.T) {
 		}
 		c.requireBackup(config)
 		c.requireIntactBackup(objects, id)
+	})
+}
+
+// removeGeneration deletes the data objects of generation.
+func (c *cluster) removeGeneration(objects *targettest.Memory, generation uint64) {
+	for name := range objects.CopyObjects() {
+		if strings.HasPrefix(name, fmt.Sprintf("data/%010d/", generation)) {
+			require.NoError(c.t, objects.Delete(c.t.Context(), name))
+		}
+	}
+}
+
+func TestBackupRefusesADataDirectoryWithoutAnEarlierGeneration(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		var ids []string
+		for index := range 3 {
+			ids = append(ids, c.saveFiles(1)[0])
+			c.sealImmediately(ids[index])
+			time.Sleep(time.Minute)
+			c.requireBackup(capture.Config{Target: objects})
+		}
+		c.removeGeneration(objects, 2)
+		_, err := c.runBackup(capture.Config{Target: objects})
+		require.ErrorIs(c.t, err, repository.ErrDamaged)
+		require.ErrorContains(c.t, err, "data/0000000002/ lacks")
+		config := capture.Config{Target: objects}
+		for volume := range c.parseVolume(ids[2]) + 64 {
+			config.RepairedVolumes = append(config.RepairedVolumes, volume)
+		}
+		c.requireBackup(config)
+		c.requireIntactBackup(objects, ids[1])
+	})
+}
+
+func TestBackupRefusesADataDirectoryWithoutEarlierSegments(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		id := c.saveFiles(1)[0]
+		c.sealImmediately(id)
+		time.Sleep(time.Minute)
+		c.requireBackup(capture.Config{Target: objects})
+		c.sealImmediately(c.saveFiles(1)[0])
+		c.requireBackup(capture.Config{Target: objects})
+		require.NotEmpty(c.t, c.hideData(objects, ".0"))
+		_, err := c.runBackup(capture.Config{Target: objects})
+		knownbug.ExpectFailure(c.t, "A backup does not notice missing file contents of earlier runs", "An error is expected", func(t require.TestingT) {
+			require.Error(t, err)
+		})
 	})
 }
 

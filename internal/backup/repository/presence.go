@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -41,15 +42,15 @@ func (r *Repository) CheckDataDirectory(ctx context.Context, manifest *Manifest)
 }
 
 // CheckLastObjects is CheckDataDirectory for a backup that builds on manifest. It also refuses an outdated copy of the directory,
-// which has none of the records and index files that manifest got last. Those of repairedVolumes may be missing.
+// which has none of the records and index files that manifest names in some generation. Those of repairedVolumes may be missing.
 func (r *Repository) CheckLastObjects(ctx context.Context, manifest *Manifest, repairedVolumes []uint32) error {
 	if err := r.CheckDataDirectory(ctx, manifest); err != nil {
 		return err
 	}
-	names, lastGeneration := map[string]bool{}, uint64(0)
+	names, generations := map[string]bool{}, map[uint64]bool{}
 	addObject := func(volume uint32, name string) {
 		if generation, isValid := parseNameElement(name, 1); isValid && !slices.Contains(repairedVolumes, volume) {
-			names[name], lastGeneration = true, max(lastGeneration, generation)
+			names[name], generations[generation] = true, true
 		}
 	}
 	for _, summary := range manifest.GetVolumes() {
@@ -58,23 +59,38 @@ func (r *Repository) CheckLastObjects(ctx context.Context, manifest *Manifest, r
 	for _, file := range manifest.GetIndex().GetFiles() {
 		addObject(0, file.Object.GetName())
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	err := r.target.List(ctx, formatDataDirectory(lastGeneration), func(name string) error {
-		if names[name] {
-			return errObjectFound
-		}
-		return nil
-	})
-	if errors.Is(err, errObjectFound) {
-		return nil
-	} else if err != nil {
+	missing, err := r.listMissingDirectories(ctx, slices.Sorted(maps.Keys(generations)), names)
+	if err != nil || len(missing) == 0 {
 		return err
 	}
-	return r.explainAbsence(ctx, manifest.Generation, fmt.Errorf(`%w: %s lacks the objects that backup %d needs; if a mount or an unmount has hidden them, `+
-		`copy that directory to the current file system, or else run "smalti backup verify", and pass the volumes that it names to --repair`,
-		ErrDamaged, formatDataDirectory(lastGeneration), manifest.Generation))
+	return r.explainAbsence(ctx, manifest.Generation, fmt.Errorf(`%w: %s lacks the objects that backup %d needs (incomplete directories: at least %d); `+
+		`if a mount or an unmount has hidden them, copy the whole hidden %s to the current file system, `+
+		`or else run "smalti backup verify", and pass the volumes that it names to --repair`,
+		ErrDamaged, missing[0], manifest.Generation, len(missing), dataDirectory))
+}
+
+// listMissingDirectories returns the data directories of generations that have none of names.
+func (r *Repository) listMissingDirectories(ctx context.Context, generations []uint64, names map[string]bool) ([]string, error) {
+	missing := make([]string, len(generations))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChecks)
+	for index, generation := range generations {
+		group.Go(func() error {
+			err := r.target.List(ctx, formatDataDirectory(generation), func(name string) error {
+				if names[name] {
+					return errObjectFound
+				}
+				return nil
+			})
+			if errors.Is(err, errObjectFound) {
+				return nil
+			}
+			missing[index] = formatDataDirectory(generation)
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(missing, func(directory string) bool { return directory == "" }), err
 }
 
 // explainAbsence returns cause, unless the cleanup of a generation after lastGeneration may have deleted objects.
