@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,13 +12,41 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
+// hasCorruptName is true of a collection that a rebuild has created for an import whose name release 0.4.0 had overwritten.
+func hasCorruptName(settings *protocol.Collection) bool {
+	name, err := collection.ParseName(settings.Name)
+	return (err != nil || name != settings.Name) && !collection.IsReserved(settings.Name)
+}
+
+func (r *restore) listValidCollections() []*protocol.Collection {
+	return slices.DeleteFunc(slices.Clone(r.Manifest.Cluster.GetCollections()), hasCorruptName)
+}
+
+// reassignPrivateImports lists each of sources, which belong to a private collection with a corrupt name, in the collection that replaces it.
+func (r *restore) reassignPrivateImports(ctx context.Context, sources []uint32) error {
+	for _, source := range sources {
+		class := &protocol.VolumeClass{Collection: formatSubstituteName(source), IsPrivate: true}
+		if readState := r.importStates[source]; readState != nil {
+			if state, err := readState(); state != nil && state.Class != nil {
+				class = state.Class
+			} else if err != nil && !errors.Is(err, repository.ErrDamaged) {
+				return err
+			}
+		}
+		if err := r.ensureImportCollection(ctx, source, class); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // resolveImportClass applies collection.Set.ResolveImportClass. If that fails, the class names a substitute collection.
 func (r *restore) resolveImportClass(state *protocol.ImportState, parts []*repository.VolumeSummary) collection.Class {
 	var classes []collection.Class
 	for _, part := range parts {
 		classes = append(classes, collection.Class{Collection: part.Collection, IsPrivate: state.Class.GetIsPrivate()})
 	}
-	class, isResolved := (*collection.Set)(nil).Merge(r.Manifest.Cluster.GetCollections()...).ResolveImportClass(state.Class, classes...)
+	class, isResolved := (*collection.Set)(nil).Merge(r.listValidCollections()...).ResolveImportClass(state.Class, classes...)
 	if !isResolved {
 		class.Collection = formatSubstituteName(state.Source)
 	}
@@ -34,6 +63,12 @@ func (r *restore) repairImportVolumeClass(ctx context.Context, description *prot
 		return nil
 	}
 	description.Class = class
+	return r.ensureImportCollection(ctx, source, class)
+}
+
+// ensureImportCollection creates the collection of class if that is a substitute, and lists source in it if it is private.
+func (r *restore) ensureImportCollection(ctx context.Context, source uint32, class *protocol.VolumeClass) error {
+	isSubstitute := class.Collection == formatSubstituteName(source)
 	r.importClassMutex.Lock()
 	defer r.importClassMutex.Unlock()
 	cluster, err := clusterclient.Call(ctx, r.Cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))

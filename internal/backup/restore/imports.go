@@ -36,7 +36,13 @@ func (r *restore) restoreImportPrivacy(ctx context.Context) error {
 		if !settings.IsPrivate || len(sources) == 0 {
 			continue
 		}
-		if err := r.addImportedVolumes(ctx, settings.Name, sources); err != nil {
+		var err error
+		if hasCorruptName(settings) {
+			err = r.reassignPrivateImports(ctx, sources)
+		} else {
+			err = r.addImportedVolumes(ctx, settings.Name, sources)
+		}
+		if err != nil {
 			return fmt.Errorf("keep the imported volumes of the collection %q private: %w", settings.Name, err)
 		}
 	}

@@ -74,7 +74,7 @@ type restore struct {
 	// parts has the import volumes that are restored, and importStates a cached readImportState for each of its keys.
 	parts        importVolumes
 	importStates map[uint32]func() (*protocol.ImportState, error)
-	// importClassMutex serializes the changes of collections in repairImportVolumeClass.
+	// importClassMutex serializes the changes of collections in ensureImportCollection.
 	importClassMutex sync.Mutex
 	// objectFiles has the files that the backup's last index names. It is nil if that is not known.
 	objectFiles names.FileSet
@@ -259,7 +259,7 @@ func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescriptio
 	if cluster.RestoreId == r.Manifest.RunId {
 		return load, nil
 	}
-	for _, settings := range r.Manifest.Cluster.GetCollections() {
+	for _, settings := range r.listValidCollections() {
 		if err := r.configureCollection(ctx, cluster, settings); err != nil {
 			return nil, fmt.Errorf("restore the collection %q: %w", settings.Name, err)
 		}
