@@ -31,6 +31,7 @@ Clients also resume after 423 and 503, so a comparison that fails now gives 400.
 
 **A regression of that.** A model tester of the fixes filled a gateway's `memory-limit` with slow uploads. The comparison got no memory in time, so equal content got 400.
 It now waits as long as its request lasts, and four comparisons may run beyond the limit, with one segment each.
+Four slow resends can hold those, and delay all others: 68 s in a test with five. That is open, and `TestSlowComparisonsDelayNoOtherAtTheMemoryLimit` shows it.
 
 **Test.** `TestComparisonIsNotRefusedAtTheMemoryLimit` in `internal/api/tus`, `TestOnlyAResendOfTheStoredBytesMayResume` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
 
