@@ -32,13 +32,16 @@ func (s *simulation) beginLastingOutage(target *machine) (checkAndEnd func()) {
 		})
 		s.logf("reading the files without %s", target)
 		s.waitUntilResolved(func() error {
-			if s.hasFencedDisk() { // A rebuild may go without one server, so target is the second that is absent.
+			status, _ := callMetadata(s, protocol.GetClusterStatus, new(protocol.Empty))
+			if listsFencedDisk(status) { // A rebuild may go without one server, so target is the second that is absent.
 				return nil
 			}
 			volumes, _ := s.listVolumes()
 			stoppedCounts := map[uint32]int{} // A rebuild may reinstate a retired replica beside a learner.
 			for _, volume := range volumes {
-				stoppedCounts[volume.Id] = len(filterElements(volume.Replicas, func(replica *protocol.ReplicaDetail) bool { return replica.Address == target.address }))
+				stoppedCounts[volume.Id] = len(filterElements(volume.Replicas, func(replica *protocol.ReplicaDetail) bool {
+					return replica.Address == target.address || listsAbandonedDisk(status, replica.Disk)
+				}))
 			}
 			return s.readFiles(filterElements(files, func(f *file) bool { return stoppedCounts[f.volume] < replicaset.Quorum }))
 		})
@@ -48,6 +51,23 @@ func (s *simulation) beginLastingOutage(target *machine) (checkAndEnd func()) {
 
 func (s *simulation) hasFencedDisk() bool {
 	status, _ := callMetadata(s, protocol.GetClusterStatus, new(protocol.Empty))
+	return listsFencedDisk(status)
+}
+
+// listsAbandonedDisk reports whether another process has registered at the last address of a disk, without that disk.
+// A swap has then mounted it at the stopped server, since every other server runs.
+func listsAbandonedDisk(status *protocol.ClusterStatus, diskID uint64) bool {
+	for _, server := range status.GetServers() {
+		for _, d := range server.Disks {
+			if d.Id == diskID {
+				return d.Missing || server.ReplacedBy != 0
+			}
+		}
+	}
+	return false
+}
+
+func listsFencedDisk(status *protocol.ClusterStatus) bool {
 	for _, server := range status.GetServers() {
 		for _, d := range server.Disks {
 			if strings.Contains(d.Reason, "fenced") {

@@ -36,7 +36,7 @@ func (s *simulation) checkEmptyVolumesDropped() error {
 		}
 	}
 	for _, volume := range volumes {
-		if !hasCopy[volume.Id] && !s.hasRetiredArchiveFile(volume) {
+		if !hasCopy[volume.Id] && !s.hasUncommittedArchiveFile(volume) {
 			return fmt.Errorf("an empty volume is not dropped: %v", volume)
 		}
 	}
@@ -46,19 +46,19 @@ func (s *simulation) checkEmptyVolumesDropped() error {
 // archiveFileName matches the name of a file of the index's archive, whose content has no marker for scanDisks.
 var archiveFileName = regexp.MustCompile(`(checkpoint|journal|branch)-\d+-\d+-\d+`)
 
-// hasRetiredArchiveFile reports whether a retired replica of volume stores a file of the index's archive.
-// The current replicas do not count, since they keep the deleted files until a compaction or the drop.
-func (s *simulation) hasRetiredArchiveFile(volume *protocol.VolumeDetail) bool {
-	isRetired := func(name string) bool {
+// hasUncommittedArchiveFile reports whether a replica of volume stores a file of the index's archive that was not deleted.
+// A current replica with garbage does not count, since it keeps the deleted files until a compaction or the drop.
+func (s *simulation) hasUncommittedArchiveFile(volume *protocol.VolumeDetail) bool {
+	isCandidate := func(name string) bool {
 		return strings.HasPrefix(name, fmt.Sprint(volume.Id, "-")) && !slices.ContainsFunc(volume.Replicas, func(replica *protocol.ReplicaDetail) bool {
-			return strings.HasPrefix(name, fmt.Sprintf("%d-%d.", volume.Id, replica.Id))
+			return replica.GarbageBytes > 0 && strings.HasPrefix(name, fmt.Sprintf("%d-%d.", volume.Id, replica.Id))
 		})
 	}
 	for _, server := range s.listMachines(volumeRole) {
 		for _, d := range server.disks {
 			device := d.device.Clone()
 			names, _ := device.ReadDir("/data") // A new disk has no directory.
-			for _, name := range filterElements(names, isRetired) {
+			for _, name := range filterElements(names, isCandidate) {
 				if data, _ := vfs.ReadFile(device, "/data/"+name); archiveFileName.Match(data) {
 					return true
 				}

@@ -104,8 +104,13 @@ func (s *simulation) restoreUnderFaults(backup *checkedBackup) (hasFoundDamage b
 			_ = s.readRestoredFile(drawElement(s, backup.files), time.Second) // Any file may get 503 so far.
 		}))
 	}
+	lastInterruptionTime := harness.GetElapsed() + convergenceTimeout*3/4
 	s.waitUntilResolved(func() (err error) {
-		ctx, cancel := context.WithTimeout(context.Background(), drawElement(s, []time.Duration{s.drawDuration(10 * time.Second), time.Minute}))
+		timeout := drawElement(s, []time.Duration{s.drawDuration(10 * time.Second), time.Minute})
+		if harness.GetElapsed() > lastInterruptionTime { // Otherwise a seed can interrupt every attempt.
+			timeout = time.Minute
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		var hasFinished bool
 		s.runUnlocked(func() {
