@@ -14,3 +14,5 @@
 **Not built.** A node could persist the last slot that it applied while its history was confirmed, and trust the seals up to it. That is a new record for the time until the next snapshot, and a mistake in it would deny saved files.
 
 **Test.** `TestUploadThatASealRefusedIsDeniedAfterAMetadataRestart` expects the failure.
+
+Seed 1004124 of the simulation fails on this at `f689a432`. One initial voter stored the failed upload. Another was replaced while it was down, and never reported its copies, apparently because it had never stored the volume. The invariant does not excuse that case.

@@ -92,6 +92,20 @@ func TestRebuildWithoutAnyDescriptorKeepsTheSavedFiles(t *testing.T) {
 	})
 }
 
+// The power loss undoes the erasure of the full replicas.
+func TestRetiredReplicasSupplyTheFilesAfterARebuildWithoutAnyDescriptor(t *testing.T) {
+	simulateEncodedVolume(t, smallCodeServerCount, func(v *sealedVolume) {
+		v.recoverAfterDamage(func(device disk) {
+			v.removeFiles(device, ".manifest")
+			v.removeFiles(device, ".shard")
+		})
+		v.resumeCompaction()
+		time.Sleep(time.Minute)
+		v.requireFiles()
+		require.EqualValues(v.t, len(v.contents), v.getStatus().LiveFileCount)
+	})
+}
+
 func TestRebuildDuringAConversionKeepsItsDeletes(t *testing.T) {
 	stages := map[string]func(*protocol.Volume) bool{
 		"pending stripe": func(volume *protocol.Volume) bool { return volume.PendingStripe != nil },

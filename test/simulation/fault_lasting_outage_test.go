@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
@@ -40,7 +42,7 @@ func (s *simulation) beginLastingOutage(target *machine) (checkAndEnd func()) {
 			stoppedCounts := map[uint32]int{} // A rebuild may reinstate a retired replica beside a learner.
 			for _, volume := range volumes {
 				stoppedCounts[volume.Id] = len(filterElements(volume.Replicas, func(replica *protocol.ReplicaDetail) bool {
-					return replica.Address == target.address || listsAbandonedDisk(status, replica.Disk)
+					return replica.Address == target.address || listsAbandonedDisk(status, replica.Disk) && target.hasDisk(replica.Disk)
 				}))
 			}
 			return s.readFiles(filterElements(files, func(f *file) bool { return stoppedCounts[f.volume] < replicaset.Quorum }))
@@ -55,7 +57,6 @@ func (s *simulation) hasFencedDisk() bool {
 }
 
 // listsAbandonedDisk reports whether another process has registered at the last address of a disk, without that disk.
-// A swap has then mounted it at the stopped server, since every other server runs.
 func listsAbandonedDisk(status *protocol.ClusterStatus, diskID uint64) bool {
 	for _, server := range status.GetServers() {
 		for _, d := range server.Disks {
@@ -65,6 +66,14 @@ func listsAbandonedDisk(status *protocol.ClusterStatus, diskID uint64) bool {
 		}
 	}
 	return false
+}
+
+// hasDisk reads the identity files, and does not rely on the cluster's view.
+func (m *machine) hasDisk(diskID uint64) bool {
+	return slices.ContainsFunc(m.disks, func(d *disk) bool {
+		identity, _ := vfs.ReadFile(d.device.Clone(), "/data/disk.json") // A new disk has none.
+		return strings.Contains(string(identity), fmt.Sprintf(`"%d"`, diskID))
+	})
 }
 
 func listsFencedDisk(status *protocol.ClusterStatus) bool {

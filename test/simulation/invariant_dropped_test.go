@@ -46,24 +46,31 @@ func (s *simulation) checkEmptyVolumesDropped() error {
 // archiveFileName matches the name of a file of the index's archive, whose content has no marker for scanDisks.
 var archiveFileName = regexp.MustCompile(`(checkpoint|journal|branch)-\d+-\d+-\d+`)
 
-// hasUncommittedArchiveFile reports whether a replica of volume stores a file of the index's archive that was not deleted.
-// A current replica with garbage does not count, since it keeps the deleted files until a compaction or the drop.
+// hasUncommittedArchiveFile reports whether a retired replica of volume stores a file of the index's archive, or
+// a current one stores such a file and the cluster lists an uncommitted one. A current replica also keeps deleted files.
 func (s *simulation) hasUncommittedArchiveFile(volume *protocol.VolumeDetail) bool {
-	isCandidate := func(name string) bool {
-		return strings.HasPrefix(name, fmt.Sprint(volume.Id, "-")) && !slices.ContainsFunc(volume.Replicas, func(replica *protocol.ReplicaDetail) bool {
-			return replica.GarbageBytes > 0 && strings.HasPrefix(name, fmt.Sprintf("%d-%d.", volume.Id, replica.Id))
-		})
-	}
+	isOfVolume := func(name string) bool { return strings.HasPrefix(name, fmt.Sprint(volume.Id, "-")) }
 	for _, server := range s.listMachines(volumeRole) {
 		for _, d := range server.disks {
 			device := d.device.Clone()
 			names, _ := device.ReadDir("/data") // A new disk has no directory.
-			for _, name := range filterElements(names, isCandidate) {
-				if data, _ := vfs.ReadFile(device, "/data/"+name); archiveFileName.Match(data) {
+			for _, name := range filterElements(names, isOfVolume) {
+				index := slices.IndexFunc(volume.Replicas, func(replica *protocol.ReplicaDetail) bool {
+					return strings.HasPrefix(name, fmt.Sprintf("%d-%d.", volume.Id, replica.Id))
+				})
+				if index >= 0 && volume.Replicas[index].GarbageBytes > 0 {
+					continue
+				}
+				if data, _ := vfs.ReadFile(device, "/data/"+name); archiveFileName.Match(data) && (index < 0 || s.listsUncommittedArchiveFile(volume.Id)) {
 					return true
 				}
 			}
 		}
 	}
 	return false
+}
+
+func (s *simulation) listsUncommittedArchiveFile(volume uint32) bool {
+	listing, _ := callMetadata(s, protocol.ListUncommittedFiles, &protocol.ListFilesRequest{Collection: new(protocol.IndexCollection)})
+	return slices.ContainsFunc(listing.GetVolumes(), func(listed *protocol.ListedFiles) bool { return listed.Volume == volume })
 }

@@ -36,7 +36,7 @@ const unknownIDReleaseTimeout = 15 * time.Second
 // A rebuild cannot tell that it has read every disk, so its runbook ends with this declaration. No promise is waived.
 // From cluster version 5 on, the ids that a restart has skipped must be released without it once every disk is back.
 var _ = register(&remedies, remedy{name: "give up the unknown ids", pattern: regexp.MustCompile(`Unknown volume ids get 503`), priority: 90, apply: func(s *simulation, _ [][]string) error {
-	if !s.round.mayBeRebuilt && !s.round.startsBelowVersion5 && !s.hasLostVolumeDisk() {
+	if s.round.isRestoringIndex || !s.round.mayBeRebuilt && !s.round.startsBelowVersion5 && !s.hasLostVolumeDisk() {
 		return errNotApplicable
 	}
 	s.sleep(unknownIDReleaseTimeout)
