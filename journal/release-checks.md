@@ -17,7 +17,15 @@ No answer was wrong, but **it failed with 3,259 violations.** A late upload of t
 | 472 | No new fault for 45 s; repair of an empty disk | 861 uploads | 1.26 s | One server's commits, probably [the callbacks of a large batch](bugs/callbacks-of-a-batch-run-in-sequence.md). Changed, but the cause is inferred |
 | 586 | A power loss of all nodes | 39 deletes | 1.24 s | As at 6 |
 
-The changes were tested in simulated time. The run has not been repeated with them.
+With those changes, both checks ran at `553155b`, one after the other, on the same idle machine.
+
+| Run | Seed | Faults | Operations | Longest commit | Verdict |
+|---|---|---|---|---|---|
+| `test-faults`, 15 minutes | 6084501281861074741 | 185 | 165 million | 0.74 s | Passed, with its audit |
+| `test-faults-overlapping`, 15 minutes | 8155320623916828889 | 189 | 32 million | 0.71 s | No violation, but **failed in its last episode, before the final audit** |
+
+In that episode, `admin recover --yes` asked for an inventory, which the check's operator did not pass. 33 s earlier, a stand-in server had registered at a reused address for 0.3 s, and the check had then erased its disks.
+The operator removed such a server only while the status failed, so it stayed a member, and [was absent](../docs/recovery.md#absent-servers) in the rebuild. The refusal was right. The operator now always removes a lost server.
 
 ## Release 0.4.0
 

@@ -30,26 +30,32 @@ func (s *schedule) waitUntilHealthy(sealsVolumes bool) {
 		}
 		return s.run.CheckStatus(s.listDirectories)
 	})
+	if s.hasLostServer {
+		// A replaced server without replicas fails no status check, but is absent in a rebuild until it is removed.
+		s.repeatUntilSuccess("admin remove-server", s.removeLostServers)
+	}
 	s.hasLostServer = false
 }
 
-// removeLostServers follows the runbook for a server that will not return. Like
-// sealDrainingVolumes, it ignores failures, which only prolong the wait.
-func (s *schedule) removeLostServers() {
+// removeLostServers follows the runbook for a server that will not return. It returns the list of
+// servers from before that, and whether all were reachable. A failure only prolongs the wait.
+func (s *schedule) removeLostServers() (output []byte, isComplete bool) {
 	var status struct {
 		Servers []struct {
 			ID        json.Number
 			Reachable bool
 		}
 	}
-	output, _ := s.run.Cluster.NewCommand("admin", "disks", "--json").Output()
-	_ = json.Unmarshal(output, &status)
+	output, err := s.run.Cluster.NewCommand("admin", "disks", "--json").Output()
+	isComplete = err == nil && json.Unmarshal(output, &status) == nil
 	for _, server := range status.Servers {
 		if !server.Reachable {
+			isComplete = false
 			_ = s.run.Cluster.NewCommand("admin", "drain", server.ID.String(), "--no-wait").Run()
 			_ = s.run.Cluster.NewCommand("admin", "remove-server", server.ID.String()).Run()
 		}
 	}
+	return output, isComplete
 }
 
 func (s *schedule) sealDrainingVolumes() {
