@@ -32,6 +32,7 @@ func testForwarding(s *site, old *oldCluster) {
 		status, _ := cluster.SendRequest(method, s.VolumeServers[0].URL("/"+small.String()), nil, "")
 		require.Equal(s.t, http.StatusServiceUnavailable, status, "the servers of the volume may only be down")
 	}
+	old.changeVolume(1, func(v *oldVolume) { v.checksEmptyFileCookies = true })
 	for needle, content := range map[fileid.Needle]string{small: "small", large: largeContent, empty: ""} {
 		old.putFile(needle, content)
 		s.requireContent(needle, content)

@@ -65,8 +65,13 @@ func testCookiesOfEncodedVolume(s *site, old *oldCluster) {
 func testCookieOfEmptyFile(s *site, old *oldCluster) {
 	needle := newNeedle(8, 1)
 	old.putFile(needle, "")
+	s.requireRefusal(http.MethodGet, needle, "smalti import") // The old cluster has no gRPC port.
+	session := s.open(8)
+	s.save(session, needle, "")
+	s.commit(session, false)
 	mistyped := needle
 	for _, mistyped.Cookie = range []uint32{0, 1} {
+		s.requireRefusal(http.MethodGet, mistyped, "cannot be checked")
 		s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+mistyped.String())
 		s.requireContent(needle, "")
 	}

@@ -34,6 +34,8 @@ type oldVolume struct {
 	isEncoded, failsChecksums bool
 	// lacksShards selects the deletes of an erasure-coded volume whose other servers are down.
 	lacksShards bool
+	// checksEmptyFileCookies selects the reads of a release after 4.18.
+	checksEmptyFileCookies bool
 	// isUntyped omits the name and the type, which a GET then detects in the range.
 	isUntyped bool
 	// beforeRequest, unless nil, runs once, when the next request for a file arrives.
@@ -151,9 +153,9 @@ func (v *oldVolume) apply(method string, needle fileid.Needle) (status int, cont
 	for stored, content := range v.files {
 		switch {
 		case stored.Key != needle.Key:
-		case content == "" && method != http.MethodDelete: // SeaweedFS checks no cookie of an empty file.
+		case content == "" && method != http.MethodDelete && !v.checksEmptyFileCookies: // SeaweedFS 4.18 checks no cookie of an empty file.
 			return http.StatusOK, ""
-		case content == "" && !v.isReadOnly:
+		case content == "" && method == http.MethodDelete && !v.isReadOnly:
 			delete(v.files, stored)
 			return http.StatusAccepted, ""
 		case v.lacksShards:

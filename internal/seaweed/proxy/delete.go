@@ -35,7 +35,7 @@ func (c *Client) ReplaceUncheckedCookie(ctx context.Context, masters []string, n
 	file, err := c.Open(ctx, masters, needle, blobapi.Range{})
 	if err == nil {
 		file.Close()
-	} else if errors.Is(err, errFileNotFound) {
+	} else if errors.Is(err, errFileNotFound) || errors.Is(err, ErrCookieUnchecked) {
 		needle.Cookie, err = rand.Uint32()|1, nil
 	}
 	return needle, err

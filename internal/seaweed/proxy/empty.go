@@ -2,17 +2,23 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
+	"net/http"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 )
 
-// SeaweedFS serves an empty file from its index alone, for any cookie. Only the needle's header has the cookie,
-// and only gRPC reads that, at an offset from the volume's .idx file.
+// SeaweedFS 4.18 serves an empty file from its index alone, for any cookie. Only the needle's header has the cookie,
+// and only gRPC reads that, at an offset from the volume's .idx file. Later releases check the cookie themselves.
+
+// ErrCookieUnchecked reports that the old cluster has an empty file with the key, whose cookie is not known.
+var ErrCookieUnchecked = errors.New("the cookie of an empty file of the old cluster cannot be checked")
 
 const (
 	// maxIndexCopyCount bounds the concurrent copies, before each of which the old server syncs the volume.
@@ -27,24 +33,47 @@ type emptyNeedle struct {
 	key         uint64
 }
 
-// hasOtherCookie reports whether the empty file of server is known to have another cookie than needle.
-// Without an answer over gRPC it returns false, so that the right id stays readable.
-func (c *Client) hasOtherCookie(ctx context.Context, server string, needle fileid.Needle) bool {
+// checkEmptyFileCookie follows a reply of server without content. It returns nil if needle has the cookie of that file,
+// errFileNotFound if the file has another, and otherwise ErrCookieUnchecked.
+func (c *Client) checkEmptyFileCookie(ctx context.Context, server string, needle fileid.Needle) error {
+	if c.isCookieCheckedByServer(ctx, server, needle) {
+		return nil
+	}
+	switch cookie, isFound := c.getStoredCookie(ctx, server, needle); {
+	case !isFound:
+		return rpc.Errorf(rpc.Unavailable, `%w: %s serves it for any cookie, and has not supplied its header over gRPC; run "smalti import" for volume %d`,
+			ErrCookieUnchecked, server, needle.Volume)
+	case cookie != needle.Cookie:
+		return errFileNotFound
+	}
+	return nil
+}
+
+// isCookieCheckedByServer reports whether server denies another cookie, and then still has the file: a delete would explain the denial too.
+func (c *Client) isCookieCheckedByServer(ctx context.Context, server string, needle fileid.Needle) bool {
+	hasStatus := func(cookie uint32, status int) bool {
+		answer, err := c.call(ctx, http.MethodHead, server+"/"+fileid.Needle{Volume: needle.Volume, Key: needle.Key, Cookie: cookie}.String(), nil)
+		return err == nil && answer.status == status
+	}
+	return hasStatus(^needle.Cookie, http.StatusNotFound) && hasStatus(needle.Cookie, http.StatusOK)
+}
+
+// getStoredCookie reads the cookie of an empty file over gRPC.
+func (c *Client) getStoredCookie(ctx context.Context, server string, needle fileid.Needle) (cookie uint32, isFound bool) {
 	c.mutex.Lock()
 	target := emptyNeedle{c.grpcAddresses[server], needle.Volume, needle.Key}
 	offset := c.emptyOffsets[target]
 	c.mutex.Unlock()
 	if target.grpcAddress == "" {
-		return false
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	// After a vacuum, the known offset has another key.
-	cookie, isFound := c.readCookie(ctx, target, offset)
-	if !isFound {
-		cookie, isFound = c.findCookie(ctx, target)
+	if cookie, isFound = c.readCookie(ctx, target, offset); isFound {
+		return cookie, true
 	}
-	return isFound && cookie != needle.Cookie
+	return c.findCookie(ctx, target)
 }
 
 // findCookie searches the index of target, and caches the offset.

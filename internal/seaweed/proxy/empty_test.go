@@ -17,7 +17,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
-	"github.com/mosaic-lens/smalti/test/knownbug"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const emptyRecordSize = 32
@@ -30,6 +30,8 @@ type emptyVolume struct {
 	data, index    []byte
 	indexCopyCount int
 	refusesGRPC    bool
+	// deniesRead, unless nil, selects the reads that get 404.
+	deniesRead func(fileid.Needle) bool
 }
 
 func startEmptyVolume(t *testing.T) *emptyVolume {
@@ -72,6 +74,9 @@ func (v *emptyVolume) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"volumeOrFileId":"2","locations":[{"url":%q,"grpcPort":%d}]}`, v.Listener.Addr(), v.Listener.Addr().(*net.TCPAddr).Port)
 	case r.Method != http.MethodPost:
 		w.Header().Set("Content-Length", "0")
+		if needle, _ := fileid.ParseNeedle(method); v.deniesRead != nil && v.deniesRead(needle) {
+			w.WriteHeader(http.StatusNotFound)
+		}
 	case v.refusesGRPC:
 		w.Header().Set("Grpc-Status", "7")
 	case method == "CopyFile":
@@ -117,9 +122,27 @@ func TestEmptyFileNeedsItsCookieWithoutGRPC(t *testing.T) {
 	defer client.Close()
 	v.refusesGRPC = true
 	v.writeVolume(16, fileid.Needle{Key: 1, Cookie: 5})
+	for _, cookie := range []uint32{5, 6} {
+		err := openEmptyFile(t, client, v, 1, cookie)
+		require.ErrorIs(t, err, ErrCookieUnchecked)
+		require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+	}
+}
+
+func TestServerThatChecksTheCookieOfAnEmptyFileNeedsNoGRPC(t *testing.T) {
+	v, client := startEmptyVolume(t), New()
+	defer client.Close()
+	v.refusesGRPC, v.deniesRead = true, func(needle fileid.Needle) bool { return needle.Cookie != 5 }
 	require.NoError(t, openEmptyFile(t, client, v, 1, 5))
-	err := openEmptyFile(t, client, v, 1, 6)
-	knownbug.ExpectFailure(t, "Any cookie reads an empty forwarded file", "An error is expected but got nil", func(t require.TestingT) {
-		require.Error(t, err)
-	})
+	require.ErrorIs(t, openEmptyFile(t, client, v, 1, 6), errFileNotFound)
+}
+
+func TestDeleteOfAnEmptyFileProvesNoCookie(t *testing.T) {
+	v, client, readCount := startEmptyVolume(t), New(), 0
+	defer client.Close()
+	v.refusesGRPC, v.deniesRead = true, func(fileid.Needle) bool {
+		readCount++
+		return readCount > 1
+	}
+	require.ErrorIs(t, openEmptyFile(t, client, v, 1, 6), ErrCookieUnchecked)
 }

@@ -73,14 +73,17 @@ func (c *Client) Open(ctx context.Context, masters []string, needle fileid.Needl
 func (c *Client) openAtAny(ctx context.Context, servers []string, needle fileid.Needle, expected blobapi.Range) (_ *File, err error) {
 	file, failures := callHedged(rotateURLs(servers, needle.Key), func(server string) (_ *File, err error) {
 		file := &File{client: c, url: server + "/" + needle.String(), body: http.NoBody}
-		if file.info, err = file.request(ctx, expected); err == nil && file.info.Size == 0 && c.hasOtherCookie(ctx, server, needle) {
+		if file.info, err = file.request(ctx, expected); err == nil && file.info.Size == 0 {
 			file.Close()
-			return nil, errFileNotFound
+			err = c.checkEmptyFileCookie(ctx, server, needle)
 		}
 		return file, err
 	}, (*File).Close)
 	if file != nil {
 		return file, nil
+	}
+	if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, ErrCookieUnchecked) }); index >= 0 {
+		return nil, failures[index]
 	}
 	failures = slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, errFileNotFound) })
 	if 2*len(failures) < len(servers) {

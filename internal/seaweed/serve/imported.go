@@ -104,6 +104,11 @@ func (s *Service) Open(
 		}
 		// The old cluster may have lost the volume after its cutover.
 		file, err = s.openForwarded(ctx, r.oldMasters, needle, expected)
+		if errors.Is(err, proxy.ErrCookieUnchecked) {
+			if copied := s.openEmptyCopy(ctx, needle); copied != nil {
+				file, err = copied, nil
+			}
+		}
 		return err == nil, err
 	})
 	if rpc.CodeOf(err) == rpc.NotFound && !strings.HasSuffix(err.Error(), rpc.DeletedMarker) && !s.metadata.GetImportSettings().GetIsFinished() {
@@ -116,4 +121,21 @@ func (s *Service) openForwarded(ctx context.Context, masters []string, needle fi
 	return openBuffered(s.buffers, 2*proxy.BufferSize, bufferpool.ShareStream, func() (source, error) {
 		return s.old.Open(ctx, masters, needle, expected)
 	})
+}
+
+// openEmptyCopy returns the file that a pass has saved under needle, or nil unless that is empty. It proves the cookie
+// of an empty forwarded file. A map proves no cookie wrong, since SeaweedFS may have used the key again after the pass.
+func (s *Service) openEmptyCopy(ctx context.Context, needle fileid.Needle) blobapi.File {
+	r, response, err := s.lookUpVolume(ctx, needle, 0)
+	if err != nil || r.isDeleted || r.CheckResumed() != nil || response.State.GetMapFile() == 0 {
+		return nil
+	}
+	file, err := newMappedVolume(s.files, response).open(ctx, needle, blobapi.Range{})
+	if err != nil {
+		return nil
+	} else if file.GetInfo().Size != 0 {
+		file.Close()
+		return nil
+	}
+	return file
 }
