@@ -14,7 +14,9 @@ The name keeps its length, and the class its privacy. The bytes may also be the 
 - **Repair:** `collection.Set.ResolveImportClass` takes the name of an import volume that is still intact, or else the only collection with that privacy and length. The finalize to cluster version 5 applies it, at one slot on all nodes. From then on a pass also supplies the name, and no check of the name decides whether an import volume is created. A restore applies it too, and otherwise creates the collection `restored-import-ID` with the same privacy.
 - **Tests:** `TestFinalizeRepairsTheCollectionOfAnImport` and `TestPassRepairsAnAmbiguousCollectionOfAnImport` in `internal/meta/metadata`, `TestRestoreRepairsTheCollectionOfAnImport` in `test/backup`.
 - **After a rebuild:** A model tester of the repair found that a rebuild creates a collection with the corrupt name, which made the restore refuse every backup. The restore now omits such a collection, and lists its private imports in the derived collection or a substitute (`TestRestoreOmitsACollectionWithACorruptName`).
-- **Open:** In the rebuilt cluster itself, the finalize and a pass take that collection for the true one (`TestImportClassIgnoresACollectionWithACorruptName`). No repair was tried.
+  In the rebuilt cluster itself, the finalize and a pass took that collection for the true one. Now no collection with an invalid name is a candidate, and a rebuild repairs the name too, since it raises the cluster version without a finalize
+  (`TestCollectionOfARebuildPreventsNoRepair`, `TestRebuildRepairsTheCollectionOfAnImport`). A collection that an earlier rebuild has created stays, without files.
+- **Rejected:** A pass that replaces a valid name. The importer recognizes the volumes of another cluster only after it has taken the lease, so a mistaken run would move private files to other tokens.
 - **Rejected:** A repair when a snapshot is loaded. Below version 5, that node would create an import volume that the others refuse.
 - **Open:** With two collections of that privacy and length, or bytes that form a valid name, and no further pass, nothing tells which was the true one. Neither does anything if every copy has the name of another collection.
 - **Open:** A node of release 0.4.0 with a corrupt name refuses a new import volume, and one with the true name creates it. Both executions have the same snapshot and log, so a replay cannot tell which it repeats, and later volume ids can differ. `TestReplayKeepsTheRefusalOfAnImportVolume` shows the two results.

@@ -11,6 +11,12 @@ func (s *Set) HasClass(class Class) bool {
 	return settings != nil && settings.IsPrivate == class.IsPrivate
 }
 
+// HasValidName reports whether the name of class is one that users or the system can give a collection.
+// A rebuild creates a collection for any other name that an import has.
+func (c Class) HasValidName() bool {
+	return c.Collection == "" || IsReserved(c.Collection) || namePattern.MatchString(c.Collection)
+}
+
 // ResolveImportClass returns the true class of an import, from that of its state and those of its import volumes.
 // It never changes the privacy. If the name cannot be derived, it returns stateClass and false.
 func (s *Set) ResolveImportClass(stateClass *protocol.VolumeClass, volumeClasses ...Class) (_ Class, isResolved bool) {
@@ -19,7 +25,7 @@ func (s *Set) ResolveImportClass(stateClass *protocol.VolumeClass, volumeClasses
 		return stored, true
 	}
 	isCandidate := func(class Class) bool {
-		return class.IsPrivate == stored.IsPrivate && len(class.Collection) == len(stored.Collection) && !IsReserved(class.Collection) && s.HasClass(class)
+		return class.IsPrivate == stored.IsPrivate && len(class.Collection) == len(stored.Collection) && namePattern.MatchString(class.Collection) && s.HasClass(class)
 	}
 	// The class of a volume is overwritten later than that of the state, which may have become the name of another collection.
 	for _, class := range volumeClasses {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // A rebuild creates a collection for the corrupt name of an import.
@@ -17,7 +16,5 @@ func TestImportClassIgnoresACollectionWithACorruptName(t *testing.T) {
 	class, _ := collections.ResolveImportClass(corrupt.Encode(), corrupt)
 	require.Equal(t, "stories", class.Collection)
 	class, _ = collections.Merge(&protocol.Collection{Name: corrupt.Collection, Revision: 1}).ResolveImportClass(corrupt.Encode(), corrupt)
-	knownbug.ExpectFailure(t, "Release 0.4.0 has overwritten the collection of an import", "class of the import", func(t require.TestingT) {
-		require.Equal(t, "stories", class.Collection, "class of the import")
-	})
+	require.Equal(t, "stories", class.Collection)
 }

@@ -78,7 +78,7 @@ func (t transition) classifyImport(state *protocol.ImportState, request *protoco
 	if settings := collections.Get(request.Collection); state.Class == nil && !state.IsSwitched {
 		state.Class = collection.Class{Collection: settings.GetName(), IsPrivate: settings.GetIsPrivate()}.Encode()
 	}
-	if t.version.Get() >= version.Cluster5 && !collections.HasClass(collection.DecodeClass(state.Class)) {
+	if stored := collection.DecodeClass(state.Class); t.version.Get() >= version.Cluster5 && (!collections.HasClass(stored) || !stored.HasValidName()) {
 		requested := collection.Class{Collection: request.Collection, IsPrivate: state.Class.GetIsPrivate()}
 		if class, isResolved := collections.ResolveImportClass(state.Class, requested); isResolved && class == requested {
 			state.Class = class.Encode()

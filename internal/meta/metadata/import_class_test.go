@@ -110,6 +110,31 @@ func TestPassRepairsAnAmbiguousCollectionOfAnImport(t *testing.T) {
 	requireStoriesClass(t, c, added)
 }
 
+// addCorruptCollection loads a snapshot with the private collection that a rebuild creates for corruptName.
+func addCorruptCollection(t *testing.T, c *metadatatest.Cluster) {
+	snapshot := dumpState(t, c.State)
+	for key, value := range snapshot {
+		snapshot[key] = bytes.ReplaceAll(value, []byte("rebuilt"), []byte(corruptName))
+	}
+	snapshot.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.NotNil(t, c.Collections().Get(corruptName))
+}
+
+func TestCollectionOfARebuildPreventsNoRepair(t *testing.T) {
+	for otherName, needsPass := range map[string]bool{"other": false, "secrets": true} {
+		c, part := newClusterWithStoriesImport(t, otherName)
+		request := &protocol.ConfigureCollectionRequest{Name: "rebuilt", Creates: true, IsPrivate: true, ReadKey: collection.GenerateReadKey()}
+		require.Nil(t, c.Apply(&metadata.ConfigureCollection{Request: request}))
+		addCorruptCollection(t, c)
+		corruptImportClass(t, c, part, corruptName)
+		recordImportedDelete(c)
+		if raiseToVersion5(t, c); needsPass {
+			openStoriesImport(c)
+		}
+		requireStoriesClass(t, c, part)
+	}
+}
+
 // The log does not record whether a node of release 0.4.0 had a corrupt name when it applied a command.
 func TestReplayKeepsTheRefusalOfAnImportVolume(t *testing.T) {
 	var partCounts []int

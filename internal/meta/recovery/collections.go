@@ -8,8 +8,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
-// ensureCollection creates the collection of a volume if no source has its settings. It stays private, with a new key.
+// repairClassName replaces a name that release 0.4.0 has overwritten, if the true one can be derived. class may be nil.
+// A rebuild raises the cluster version, so no finalize does that afterwards.
+func (p *planner) repairClassName(class *protocol.VolumeClass) {
+	if !collection.DecodeClass(class).HasValidName() {
+		resolved, _ := p.cluster.Collections.ResolveImportClass(class)
+		class.Collection = resolved.Collection
+	}
+}
+
+// ensureCollection repairs the name in the class of a volume, and creates its collection if no source has the settings. It stays private, with a new key.
 func (p *planner) ensureCollection(class *protocol.VolumeClass) {
+	p.repairClassName(class)
 	if p.cluster.Collections.Find(class.GetCollection()) != nil {
 		return
 	}

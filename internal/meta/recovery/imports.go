@@ -63,6 +63,7 @@ func (p *planner) mergeImports(servers []*source) error {
 		}
 		merged := mergeImportStates(ordered)
 		merged.Revision = max(merged.Revision, uint64(p.recoveryCount)*protocol.EpochsPerRecovery)
+		p.repairClassName(merged.Class)
 		bySource[sourceID] = merged
 		for id, state := range found {
 			if !state.IsArchive {

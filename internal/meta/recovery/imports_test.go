@@ -5,8 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 func TestMergedImportHasTheLastMapAndAllDeletes(t *testing.T) {
@@ -34,5 +37,27 @@ func TestDiscardedMapSupersedesOnlyEarlierOnes(t *testing.T) {
 		assert.Same(t, expected, selectLastMap(known))
 		slices.Reverse(known)
 		assert.Same(t, expected, selectLastMap(known))
+	}
+}
+
+func TestRebuildRepairsTheCollectionOfAnImport(t *testing.T) {
+	const source, part, corruptName = 2, 10, "\x1a\x04\x08\x02\x18\x01\x1a"
+	for otherName, expected := range map[string]string{"other": "stories", corruptName: "stories", "secrets": corruptName} {
+		volumeClass := &protocol.VolumeClass{Collection: corruptName, IsPrivate: true}
+		p := &planner{plan: &plan{summary: new(protocol.RecoveryPlan)}, imports: importStates{source: {part: {Source: source, Class: proto.CloneOf(volumeClass)}}}}
+		for _, name := range []string{"stories", otherName} {
+			p.cluster.Collections = p.cluster.Collections.Merge(&protocol.Collection{Name: name, Revision: 1, IsPrivate: true})
+		}
+		value, err := (&metadata.VolumeRecord{Ordered: new(metadata.OrderedVolumeRecord)}).MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, p.Put(2<<32|part, value))
+
+		p.ensureCollection(volumeClass)
+		require.NoError(t, p.mergeImports(nil))
+		var record metadata.VolumeRecord
+		require.NoError(t, record.UnmarshalVT(p.pages[0].Values[0]))
+		assert.Equal(t, expected, volumeClass.Collection, "beside %q", otherName)
+		assert.Equal(t, expected, record.Ordered.Import.Class.Collection, "beside %q", otherName)
+		assert.True(t, p.cluster.Collections.Get(expected).GetIsPrivate())
 	}
 }
