@@ -31,11 +31,12 @@ Clients also resume after 423 and 503, so a comparison that fails now gives 400.
 
 **A regression of that.** A model tester of the fixes filled a gateway's `memory-limit` with slow uploads. The comparison got no memory in time, so equal content got 400.
 It now waits as long as its request lasts, and four comparisons may run beyond the limit, with one segment each.
-Four slow resends can hold those, and delay all others: 68 s in a test with five. That is open, and `TestSlowComparisonsDelayNoOtherAtTheMemoryLimit` shows it.
+Four slow resends then held those, and delayed all others: 68 s in a test with five. The gateway now hashes up to 2 MiB of the body with SHA-256, and only then takes the memory to read and hash the stored range.
+So no comparison waits for a client.
 
-**Test.** `TestComparisonIsNotRefusedAtTheMemoryLimit` in `internal/api/tus`, `TestOnlyAResendOfTheStoredBytesMayResume` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
+**Test.** `TestComparisonIsNotRefusedAtTheMemoryLimit` in `internal/api/tus`, `TestOnlyAResendOfTheStoredBytesMayResume`, `TestSlowResendsDelayNoOtherAtTheMemoryLimit`, `TestLongResendIsComparedInEveryRange` and `TestResendThatCannotBeComparedDoesNotResume` in `test/tus`.
 
-**Cost.** A request with an old offset is read, and so are the stored bytes that it overlaps, before its 409. Not measured. The protocol prescribes 409 for every wrong offset.
+**Cost.** A request with an old offset is read, and so are the stored bytes that it overlaps, before its 409. Both are hashed, and other content gets its 400 only at the end of a range. Not measured. The protocol prescribes 409 for every wrong offset.
 
 ## Revoked tokens
 

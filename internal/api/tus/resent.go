@@ -3,6 +3,7 @@ package tus
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
@@ -19,6 +20,9 @@ import (
 // comparedBlockSize is the unit of a comparison. Only whole, aligned blocks are compared, because the holder of
 // an upload's URL could otherwise read a private file by guessing one byte at a time.
 const comparedBlockSize = 4 << 10
+
+// maxComparedSize is a multiple of comparedBlockSize. It bounds the time for which one comparison holds its memory.
+const maxComparedSize = maxPartSize
 
 // maxUnreservedComparisons may run while the memory limit refuses streams.
 const maxUnreservedComparisons = 4
@@ -69,30 +73,47 @@ func (u *upload) checkRefusedParts(ctx context.Context, rest io.Reader) error {
 }
 
 // checkResentBytes returns nil if sent, which starts at offset, equals the stored bytes in every block that it covers.
+// It hashes each range of sent before it opens the stored one, so a slow client holds no memory of a comparison.
 func (s *store) checkResentBytes(ctx context.Context, id []byte, offset int64, sent io.Reader) error {
-	c := &comparison{sent: sent, offset: (offset + comparedBlockSize - 1) / comparedBlockSize * comparedBlockSize}
-	if !c.skipBytes(c.offset - offset) {
+	alignedOffset := (offset + comparedBlockSize - 1) / comparedBlockSize * comparedBlockSize
+	if !skipBytes(sent, alignedOffset-offset) {
 		return nil
 	}
-	blockSize := int64(comparedBlockSize)
-	for range 2 { // The parts disappear when the upload is finished.
-		row, err := s.readUpload(ctx, id)
-		if errors.Is(err, errNoSuchUpload) {
-			return err
-		} else if err != nil {
+	row, err := s.readUpload(ctx, id)
+	switch {
+	case errors.Is(err, errNoSuchUpload):
+		return err
+	case err != nil && skipBytes(sent, comparedBlockSize):
+		return errUncomparedContent
+	case err != nil, alignedOffset > 0 && int64(row.Offset)-alignedOffset < comparedBlockSize:
+		return nil
+	}
+	for offset, endOffset := alignedOffset, int64(row.Offset); offset < endOffset; offset += maxComparedSize {
+		digest, length, _ := hashBlocks(sent, min(maxComparedSize, endOffset-offset)) // Any error ends the body.
+		if length == 0 {
 			break
 		}
-		if blockSize = min(comparedBlockSize, int64(row.Offset)-c.offset); blockSize < min(c.offset+1, comparedBlockSize) {
-			return nil
-		}
-		if isDifferent, err := s.compareStoredBytes(ctx, row, c); isDifferent {
-			return errOtherContent
-		} else if err == nil {
-			return nil
+		if err := s.checkStoredRange(ctx, row, objects.Range{Offset: offset, Length: length}, digest); err != nil || length < maxComparedSize {
+			return err
 		}
 	}
-	if c.skipBytes(blockSize) {
+	return nil
+}
+
+// checkStoredRange returns nil if the selected bytes of the upload have expectedDigest.
+func (s *store) checkStoredRange(ctx context.Context, row *schema.Upload, selected objects.Range, expectedDigest []byte) error {
+	digest, err := s.hashStoredRange(ctx, row, selected)
+	if err != nil { // The parts disappear when the upload is finished.
+		if row, err = s.readUpload(ctx, row.Id); errors.Is(err, errNoSuchUpload) {
+			return err
+		} else if err == nil {
+			digest, err = s.hashStoredRange(ctx, row, selected)
+		}
+	}
+	if err != nil {
 		return errUncomparedContent
+	} else if !bytes.Equal(digest, expectedDigest) {
+		return errOtherContent
 	}
 	return nil
 }
@@ -112,63 +133,52 @@ func (s *store) reserveComparison(ctx context.Context) (unreserve func(), _ erro
 	return func() { s.Buffers.Unreserve(bufferpool.SegmentSize) }, nil
 }
 
-func (s *store) compareStoredBytes(ctx context.Context, row *schema.Upload, c *comparison) (isDifferent bool, _ error) {
+func (s *store) hashStoredRange(ctx context.Context, row *schema.Upload, selected objects.Range) ([]byte, error) {
 	unreserve, err := s.reserveComparison(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer unreserve()
-	stored, err := s.openStoredBytes(ctx, row, c.offset)
+	stored, err := s.openStoredRange(ctx, row, selected)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer stored.Close()
-	return c.compareBlocks(stored, int64(row.Offset))
+	digest, _, err := hashBlocks(stored, selected.Length)
+	return digest, err
 }
 
-func (s *store) openStoredBytes(ctx context.Context, row *schema.Upload, offset int64) (io.ReadCloser, error) {
-	length := int64(row.Offset) - offset
+func (s *store) openStoredRange(ctx context.Context, row *schema.Upload, selected objects.Range) (io.ReadCloser, error) {
 	if row.Phase != schema.Upload_FINISHED {
-		return s.parts.OpenParts(ctx, &schema.UploadRef{Id: row.Id}, objects.Range{Offset: offset, Length: length})
+		return s.parts.OpenParts(ctx, &schema.UploadRef{Id: row.Id}, selected)
 	}
 	id, err := schema.DecodeFileID(row.FinishedFileId)
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.Client.GetRangeAsOwner(ctx, id.String(), offset, length)
+	file, err := s.Client.GetRangeAsOwner(ctx, id.String(), selected.Offset, selected.Length)
 	if err != nil {
 		return nil, err
 	}
 	return file, nil
 }
 
-// comparison is the unread rest of a request's body.
-type comparison struct {
-	sent   io.Reader
-	offset int64
-}
-
-// skipBytes reports whether the body had byteCount more bytes.
-func (c *comparison) skipBytes(byteCount int64) bool {
-	_, err := io.CopyN(io.Discard, c.sent, byteCount)
+// skipBytes reports whether source had byteCount more bytes.
+func skipBytes(source io.Reader, byteCount int64) bool {
+	_, err := io.CopyN(io.Discard, source, byteCount)
 	return err == nil
 }
 
-// compareBlocks ends at endOffset, or with the body. After an error of stored, it can continue with another reader.
-func (c *comparison) compareBlocks(stored io.Reader, endOffset int64) (isDifferent bool, _ error) {
-	var storedBlock, sentBlock [comparedBlockSize]byte
-	for c.offset < endOffset {
-		size := min(comparedBlockSize, endOffset-c.offset)
-		if _, err := io.ReadFull(stored, storedBlock[:size]); err != nil {
-			return false, err
-		}
-		if count, _ := io.ReadFull(c.sent, sentBlock[:size]); int64(count) < size {
+// hashBlocks hashes maxLength bytes of source. With an error, digest and length cover only the whole blocks before it.
+func hashBlocks(source io.Reader, maxLength int64) (digest []byte, length int64, err error) {
+	hash, buffer := sha256.New(), make([]byte, comparedBlockSize)
+	for length < maxLength {
+		block := buffer[:min(comparedBlockSize, maxLength-length)]
+		if _, err = io.ReadFull(source, block); err != nil {
 			break
 		}
-		if !bytes.Equal(storedBlock[:size], sentBlock[:size]) {
-			return true, nil
-		}
-		c.offset += size
+		hash.Write(block)
+		length += int64(len(block))
 	}
-	return false, nil
+	return hash.Sum(nil), length, err
 }

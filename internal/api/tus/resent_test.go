@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestComparisonIsNotRefusedAtTheMemoryLimit(t *testing.T) {
@@ -32,22 +31,5 @@ func TestComparisonIsNotRefusedAtTheMemoryLimit(t *testing.T) {
 		}
 		unreserve()
 		require.Zero(t, s.Buffers.GetUsedBytes())
-	})
-}
-
-func TestSlowComparisonsDelayNoOtherAtTheMemoryLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &store{Config: Config{Buffers: bufferpool.NewBudget(1)}, unreservedComparisons: make(chan struct{}, maxUnreservedComparisons)}
-		require.NoError(t, s.Buffers.Reserve(1, bufferpool.ShareRequest))
-		for range maxUnreservedComparisons {
-			_, err := s.reserveComparison(t.Context())
-			require.NoError(t, err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		_, err := s.reserveComparison(ctx)
-		knownbug.ExpectFailure(t, "Slow tus resends can delay other resends", "deadline exceeded", func(t require.TestingT) {
-			require.NoError(t, err)
-		})
 	})
 }
