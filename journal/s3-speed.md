@@ -43,6 +43,7 @@ With 32 connections, the servers use half of the cores for GETs of 1 MiB, so lat
 At 20,000 PUTs/s on one disk, none of the nine faults failed a PUT. At 30,000 and 40,000, every run had one period of 12 to 36 s with failures. The errors that were printed, in an earlier run, were `SlowDown`. It began at different faults, and once before any.
 In those periods the machine was 27 to 59% idle, tasks waited for I/O for 12 to 36% of the time, and calls took 116 to 445 ms. A gateway admits 2,048 requests, which at 20,000 a second each allows 100 ms.
 The first guess, that the load's own reconnects after a 503 sustained the overload, was wrong: keeping the connections changed nothing.
+`TestSlowSyncsFailNoPutAtAnIdleGateway` shows that limit refusing PUTs at such latencies, as an expected failure. It takes the slow syncs as given: why the disk has such periods is unknown.
 
 On an idle machine with tmpfs, one run of `make bench-s3-faults` at `a4f3691` failed none of 40,000 PUTs/s. The p99 was 64 ms without a fault, 48 to 71 ms through the faults of an index or metadata node,
 246 to 299 ms through those of a volume server, and 561 ms in the cold start.

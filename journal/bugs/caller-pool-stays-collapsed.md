@@ -12,4 +12,6 @@ A model tester canceled 120 uploads a second, as a reverse proxy does for browse
 
 **Remedy.** The caller limits the wait for a connection, and starts the request's timeout after that wait.
 
-**Test.** None for the collapse. `TestCanceledRequestsDoNotMakeAnIdleNodeRefuseOthers` covers the harm of the attempt.
+**Test.** `TestCallerWithABoundedPoolRecoversFromAnOutageAtAnIdleGateway` shows the collapse in simulated time, with `net/http`'s pool, the gateway's admission, and a caller whose spare CPU allows fewer connects than requests.
+Cheap connects or one period of refusals end it. Its outage holds every request, so it omits the circuit breaker, which prevents the start of a collapse in some runs.
+`TestCanceledRequestsDoNotMakeAnIdleNodeRefuseOthers` covers the harm of the attempt.
