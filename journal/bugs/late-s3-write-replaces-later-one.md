@@ -35,12 +35,21 @@ The next tester showed that rclone then never passed, since it repeats an upload
 With boto3 1.43, kept PUTs, three kept attempts of one PUT and a kept DELETE all got 503. Ten writers, nine of them on one key, with clocks from 10 minutes slow to 5 minutes fast, had no failure in 1,341 writes; 100 took a second attempt.
 So did the AWS CLI's single and multipart uploads and its delete, with a clock 5 minutes slow.
 
+**Buckets and short delays.** A model's review noticed that no pair below covered these two.
+
+- A late lifecycle rule could follow its own delete, and expire objects. The creation, the settings and the delete of a bucket now share one signed date, in the fence that the bucket's name selects, so it outlasts the bucket.
+  A CreateBucket of an existing bucket is never refused, since it changes nothing.
+- A request with a proxy's header is late if it arrives over 2 s after its date. Its time in the gateway does not count. Such a refusal lets no attempt pass that is over 7 s late.
+  For all requests, that bound would refuse direct clients whose clocks are 1 to 5 s slow.
+
 **What remains.** These pairs of executions give every node the same bytes at the same times. In each, a write B is applied, and then a request A for the same key arrives from a proxy, which acknowledges probes.
 
 | A has | Execution that must refuse A | Execution that must apply A |
 |---|---|---|
 | A presigned URL or a form | Its caller gave up and sent B, while the proxy kept A | A browser has just used the URL |
-| The date of B | The same, within one second | Another thread has just sent A |
+| The date of B | The same, within one second | Another thread has just sent A, or a host with a slow clock has written twice |
+| A date 1.9 s before its arrival | The proxy has kept A for 1.5 s | A was signed at the end of a second, and took 1 s |
+| A date 4 s before its arrival, and no header of a proxy | The proxy has kept A for 4 s | A host whose clock is 4 s slow has just sent A, without retries |
 | An earlier attempt that was refused, and the same delay of 60 s | The proxy delays every attempt by 60 s | A host whose clock is 60 s slow has repeated the write |
 | An earlier attempt that was just refused, and was signed up to 2 s before | Its client has a timeout of 0.5 s, and the proxy releases both after 10 s | A host whose clock is 10 s slow has repeated the write at once; dates have a resolution of 1 s |
 | No `amz-sdk-invocation-id`, and an equal request that was refused with the same delay | The proxy has kept two calls | A host with a slow clock has repeated one call |
@@ -49,15 +58,13 @@ So did the AWS CLI's single and multipart uploads and its delete, with a clock 5
 A retry that is later than its refused attempt passes too, since a proxy that buffers uploads delays each by a different time.
 To delay the 503 by over 2 s would separate attempts that arrive at once, but not those of a proxy that waits for each response. It would add that time to the writes of slow clocks, and was not tried.
 
-A write is also not refused while it is under 5 s late, which spares concurrent writers and paused gateways; after about a million later writes; if its clock is ahead by its delay; or if it changes a bucket.
+A write is also not refused after about a million later writes, or if its clock is ahead by its delay.
 Behind a partition, a later write can still be replaced if it began within 0.5 s of that evidence, or within 2 s of the signed date of a request that was itself delayed.
 A batch that has left its gateway lives until that gateway's next one, or until its lease expires; its fence protects later writes.
 
-**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry`, `TestOnlyAReachableClientsDelayedWriteTakesEffect`, `TestDeleteObjectsWithASlowClockPassesInItsSecondAttempt`, `TestRefusalOfALateWriteDoesNotLetAnotherCallPass` and `TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt` in `test/s3`. `TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt` in `internal/index/names`.
+**Tests.** `TestUnansweredWriteDoesNotReplaceALaterOne`, `TestDistantWriterSucceedsBesideWritersWithAndWithoutGuards` and `TestSlowWriterSucceedsBesideFastWritersOfTheSameName` in `internal/index/indexclient`, and `TestWriteThatWaitedAtAPausedGatewayDoesNotUndoALaterOne`, `TestAttemptThatAProxyHasDelayedDoesNotFollowItsRetry`, `TestOnlyAReachableClientsDelayedWriteTakesEffect`, `TestDeleteObjectsWithASlowClockPassesInItsSecondAttempt`, `TestRefusalOfALateWriteDoesNotLetAnotherCallPass`, `TestLateLifecycleRuleDoesNotReplaceItsDelete`, `TestWriteWithAProxyHeaderIsLateAfterTwoSeconds` and `TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt` in `test/s3`. `TestLateWriteThatWasSignedEarlierNeedsAnotherAttempt`, `TestLateBucketChangeThatWasSignedEarlierNeedsAnotherAttempt` and `TestProxiedWriteIsLateAfterTwoSeconds` in `internal/index/names`.
 
 **Cost.** One more row and two system calls for each write, a row read for each write of an SDK, and a second command for a write whose fence has moved, as with concurrent writers of one key.
 A probe takes a round trip and the client's delayed acknowledgment. Remembered retries take up to 30 MB, by calculation. Not measured. An S3 client that closes its side of the connection before the reply gets 503 for a write.
-The dates add up to 130 bytes to the fence that each write saves. A client whose clock is over 5 s slow, or whose upload a proxy buffers for that long, sends a write twice if another client has just written its key.
+The dates add up to 130 bytes to the fence that each write saves. A client whose clock is over 5 s slow, or whose upload a proxy buffers for that long, sends a write twice if another client has just written its key or changed its bucket. Behind a proxy that identifies itself, that begins between 1 and 2 s.
 A program that disables its SDK's retries and repeats the call itself gets 503 until its clock reaches the date of the key's last write.
-
-**Left to try,** by a model's review. Signing times for the changes of a bucket, and refusing delays of 2 to 5 s with an earlier signed date.

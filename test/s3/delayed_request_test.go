@@ -70,6 +70,38 @@ func TestLateWriteReplacesALaterOneOnlyIfItsClientRepeatsIt(t *testing.T) {
 	require.Equal(t, "late", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
 }
 
+func TestLateLifecycleRuleDoesNotReplaceItsDelete(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	late := g.withClockOffset(-time.Minute)
+	rule := []byte("<LifecycleConfiguration><Rule><ID>expiry</ID><Filter><Prefix>a</Prefix></Filter><Status>Enabled</Status>" +
+		"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+	late.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	late.expectStatus(http.StatusOK, "PUT", "/photos?lifecycle", rule)
+	g.expectStatus(http.StatusNoContent, "DELETE", "/photos?lifecycle", nil)
+
+	late.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	late.expectStatus(http.StatusServiceUnavailable, "DELETE", "/photos", nil)
+	late.expectStatus(http.StatusServiceUnavailable, "PUT", "/photos?lifecycle", rule, "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=1")
+	g.expectStatus(http.StatusNotFound, "GET", "/photos?lifecycle", nil)
+	late.expectStatus(http.StatusOK, "PUT", "/photos?lifecycle", rule, "amz-sdk-invocation-id", "late", "amz-sdk-request", "attempt=2")
+	g.expectStatus(http.StatusOK, "GET", "/photos?lifecycle", nil)
+}
+
+func TestWriteWithAProxyHeaderIsLateAfterTwoSeconds(t *testing.T) {
+	t.Parallel()
+	g := newGatewayClient(t, startCluster(t), 0)
+	g.expectStatus(http.StatusOK, "PUT", "/photos", nil)
+	delayed, err := g.withClockOffset(-2100*time.Millisecond).NewRequest(t.Context(), "PUT", "/photos/cover", []byte("first"))
+	require.NoError(t, err)
+	g.expectStatus(http.StatusOK, "PUT", "/photos/cover", []byte("second"))
+	delayed.Header.Set("X-Forwarded-For", "192.0.2.1")
+	response, err := g.ExchangeRequest(delayed)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, response.Status)
+	require.Equal(t, "second", string(g.expectStatus(http.StatusOK, "GET", "/photos/cover", nil)))
+}
+
 func TestDeleteObjectsWithASlowClockPassesInItsSecondAttempt(t *testing.T) {
 	t.Parallel()
 	g := newGatewayClient(t, startCluster(t), 0)

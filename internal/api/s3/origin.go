@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/api/s3/signature"
 	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/net/httpserver"
@@ -34,13 +35,14 @@ type origin struct {
 	signingTime time.Time
 	arrivalTime time.Time
 	contentID   uint64
+	isProxied   bool
 	body        *timedBody
 	// acknowledgmentTime is nil until a probe has succeeded.
 	acknowledgmentTime atomic.Pointer[time.Time]
 }
 
 func (r *request) newOrigin() *origin {
-	o := &origin{response: &r.response, body: &r.body, arrivalTime: r.startTime}
+	o := &origin{response: &r.response, body: &r.body, arrivalTime: r.startTime, isProxied: httpapi.IsProxied(r.Request)}
 	o.probe, o.hasProbe = httpserver.NewProbe(r.writer)
 	if r.signature != nil {
 		o.attempt, o.signingTime = parseAttempt(r.Header, r.signature.AccessKeyID), r.signature.HeaderTime
@@ -85,7 +87,7 @@ func (o *origin) DescribeSignedRequest() *schema.SignedRequest {
 	}
 	delay := time.Since(o.signingTime) - time.Duration(o.body.transferTime.Load())
 	return &schema.SignedRequest{
-		SigningTimeUnix: uint32(o.signingTime.Unix()), ContentId: o.contentID,
+		SigningTimeUnix: uint32(o.signingTime.Unix()), ContentId: o.contentID, IsProxied: o.isProxied,
 		DelayMs: delay.Milliseconds(), ArrivalDelayMs: o.arrivalTime.Sub(o.signingTime).Milliseconds(),
 	}
 }

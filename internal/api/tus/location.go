@@ -2,12 +2,10 @@ package tus
 
 import (
 	"net/http"
-	"slices"
 	"strings"
-)
 
-// proxyHeaders show that a request has passed a reverse proxy.
-var proxyHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Real-Ip", "Via"}
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+)
 
 // adjustLocation takes tusd's URL of an upload, which has the forwarded scheme and host, or else those of r.
 func adjustLocation(location string, r *http.Request, publicAddress string) string {
@@ -15,12 +13,11 @@ func adjustLocation(location string, r *http.Request, publicAddress string) stri
 	if publicAddress != "" {
 		address = publicAddress + location[strings.LastIndex(location, basePath+"/"):]
 	}
-	isProxied := slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header[name] != nil })
 	hasForwardedScheme := r.Header["X-Forwarded-Proto"] != nil || strings.Contains(r.Header.Get("Forwarded"), "proto=")
 	switch {
 	case strings.Contains(publicAddress, "://"):
 		return address
-	case scheme == "http" && isProxied && !hasForwardedScheme:
+	case scheme == "http" && httpapi.IsProxied(r) && !hasForwardedScheme:
 		return "//" + address // The client keeps its scheme, so it does not send the URL in plaintext by mistake.
 	}
 	return scheme + "://" + address

@@ -10,7 +10,8 @@ import (
 
 // AppendReadKeys appends the keys that Apply is expected to read for command, so that the caller can
 // prefetch them in parallel. Keys may repeat. It omits only rows that another row leads to: the upload
-// of a replaced object, the parts that a command discards, and the bucket of a collected upload.
+// of a replaced object, the parts that a command discards, the bucket of a collected upload, and
+// the fence with the signed date of a configured or deleted bucket.
 func AppendReadKeys(keys [][]byte, command *schema.Command) [][]byte {
 	set := readSet{keys: append(keys, makeStateKey())}
 	switch kind := command.Kind.(type) {
@@ -123,7 +124,7 @@ func (s *readSet) addOperation(leaseID uint64, operation *schema.Operation) {
 		s.addUploads(kind.FinishUpload.UploadId)
 		s.addClaims(leaseID, kind.FinishUpload.FileId)
 	case *schema.Operation_CreateBucket:
-		s.addKeys(makeBucketNameKey(kind.CreateBucket.Name))
+		s.addKeys(makeBucketNameKey(kind.CreateBucket.Name), makeHashedFenceKey(hashBucketName(kind.CreateBucket.Name)))
 	case *schema.Operation_ConfigureBucket:
 		s.addBucket(kind.ConfigureBucket.BucketId)
 		s.addKeys(makeBucketConfigKey(kind.ConfigureBucket.BucketId))

@@ -23,8 +23,10 @@ const (
 
 // makeFenceKey requires operation.HasFence. Buckets, access keys and settings share one fence.
 func makeFenceKey(operation *schema.Operation) []byte {
-	return makeNumberedKey(fenceTable, hashFencedName(operation)%fenceCount, "")
+	return makeHashedFenceKey(hashFencedName(operation))
 }
+
+func makeHashedFenceKey(hash uint64) []byte { return makeNumberedKey(fenceTable, hash%fenceCount, "") }
 
 // hashFencedName returns 0 unless operation writes an object or a part.
 func hashFencedName(operation *schema.Operation) uint64 {
@@ -118,7 +120,8 @@ func (t *transaction) passFence(operation *schema.Operation) bool {
 		fence.ReservedSequence, fence.ReservedId, fence.FirstRefusalSequence, fence.ReservationEndTimeMs = 0, 0, 0, 0
 	}
 	recordWrite(fence, subject, startedBefore)
-	t.recordSigningTime(fence, operation)
+	t.recordSigningTime(fence, subject, operation)
 	t.writeRow(key, fence)
+	t.recordBucketSigningTime(operation)
 	return true
 }

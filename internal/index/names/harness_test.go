@@ -140,9 +140,11 @@ func listIndirectTables(command *schema.Command) (tables string) {
 	for _, operation := range command.GetBatch().GetOperations() {
 		switch {
 		case operation.GetCompleteUpload() != nil:
-			return "up"
+			tables += "up"
 		case operation.GetPutObject() != nil, operation.GetDeleteObject() != nil:
-			tables = "u"
+			tables += "u"
+		case operation.GetConfigureBucket() != nil, operation.GetDeleteBucket() != nil:
+			tables += "f"
 		}
 	}
 	return tables

@@ -2191,8 +2191,8 @@ type Fence struct {
 	FirstRefusalSequence uint64 `protobuf:"varint,4,opt,name=first_refusal_sequence,json=firstRefusalSequence,proto3" json:"first_refusal_sequence,omitempty"`
 	// The log time at which the reservation ends at the latest.
 	ReservationEndTimeMs int64 `protobuf:"varint,5,opt,name=reservation_end_time_ms,json=reservationEndTimeMs,proto3" json:"reservation_end_time_ms,omitempty"`
-	// For the objects and parts that were written last, oldest first: subject << 32 | the latest signed date of a write.
-	// The subject is the upper half of the hash that selects the Fence.
+	// For the objects, parts and buckets that were written last, oldest first: subject << 32 | the latest signed date of a write.
+	// The subject is the upper half of the hash that selects the Fence. For a bucket, that is the hash of its name.
 	SigningTimes []uint64 `protobuf:"fixed64,6,rep,packed,name=signing_times,json=signingTimes,proto3" json:"signing_times,omitempty"`
 	// Those whose SignedRequest.content_id selects this Fence, oldest first.
 	LateRefusals []*LateRefusal `protobuf:"bytes,7,rep,name=late_refusals,json=lateRefusals,proto3" json:"late_refusals,omitempty"`
@@ -2351,8 +2351,10 @@ type SignedRequest struct {
 	ContentId uint64 `protobuf:"fixed64,3,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	// From that date until the request reached the sender. Unlike delay_ms, it does not depend on the sender's load.
 	ArrivalDelayMs int64 `protobuf:"fixed64,4,opt,name=arrival_delay_ms,json=arrivalDelayMs,proto3" json:"arrival_delay_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the request has a header of a proxy, so that it is late after a shorter delay.
+	IsProxied     bool `protobuf:"varint,5,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedRequest) Reset() {
@@ -2411,6 +2413,13 @@ func (x *SignedRequest) GetArrivalDelayMs() int64 {
 		return x.ArrivalDelayMs
 	}
 	return 0
+}
+
+func (x *SignedRequest) GetIsProxied() bool {
+	if x != nil {
+		return x.IsProxied
+	}
+	return false
 }
 
 // LateRefusal is a request of which an operation got SIGNED_EARLIER.
@@ -3012,13 +3021,15 @@ const file_internal_index_schema_rows_proto_rawDesc = "" +
 	"\rrecent_writes\x18\b \x03(\v2\x19.smalti.index.RecentWriteR\frecentWrites\"C\n" +
 	"\vRecentWrite\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\aR\asubject\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9f\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbe\x01\n" +
 	"\rSignedRequest\x12*\n" +
 	"\x11signing_time_unix\x18\x01 \x01(\aR\x0fsigningTimeUnix\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x10R\adelayMs\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x03 \x01(\x06R\tcontentId\x12(\n" +
-	"\x10arrival_delay_ms\x18\x04 \x01(\x10R\x0earrivalDelayMs\"\x91\x01\n" +
+	"\x10arrival_delay_ms\x18\x04 \x01(\x10R\x0earrivalDelayMs\x12\x1d\n" +
+	"\n" +
+	"is_proxied\x18\x05 \x01(\bR\tisProxied\"\x91\x01\n" +
 	"\vLateRefusal\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.smalti.index.SignedRequestR\arequest\x12%\n" +
 	"\x0eattempt_number\x18\x03 \x01(\rR\rattemptNumber\x12\x1e\n" +

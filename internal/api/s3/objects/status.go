@@ -45,7 +45,7 @@ func convertStatus(status schema.Status, partNumber uint32) error {
 	case schema.Status_SUPERSEDED:
 		return s3error.ServiceUnavailable.Errorf("the write was not applied, because its amz-sdk-invocation-id has had a later attempt")
 	case schema.Status_SIGNED_EARLIER:
-		return s3error.ServiceUnavailable.Errorf("the write was not applied, because it is late and the key has a write with a later date: sign and send it again, and check the client's clock")
+		return s3error.ServiceUnavailable.Errorf("the write was not applied, because it is late and its key or bucket has a write with a later date: sign and send it again, and check the client's clock")
 	case schema.Status_INVALID_PART:
 		return s3error.InvalidPart.Errorf("part %d was not uploaded, or has another ETag", partNumber)
 	case schema.Status_PART_TOO_SMALL:
