@@ -14,8 +14,11 @@ A backup now also needs one of the newest records or index files that the last m
 **A second gap.** The refusal named only the last generation. After two runs without the disk and a copy of that directory, the backup exited with 0 without 30 of 100 files.
 The check now covers each generation in which the manifest names a record or an index file, at one listing each before and after the run, and the refusal asks for all of `data/`.
 
-**Open.** A generation that has only segments left is named by records alone, and reading all of those in each run was not tried. `TestBackupRefusesADataDirectoryWithoutEarlierSegments` shows that missing segments pass.
+**A third gap.** Only records name segments, so a backup exited with 0 although chunks of earlier runs were missing. Reading every record in each run would transfer the key and length of every file.
+Each summary now has a digest of the names and sizes of its objects, and one listing before the commit is compared with those. A difference only selects a volume for the exact check, in which only a failed read is damage.
+The run fails, and copies nothing again by itself: a mount may only hide the objects, and they may have deleted or lost files that the cluster cannot supply.
 
-**Test.** `TestBackupRefusesADataDirectoryWithoutAnEarlierGeneration`, `TestBackupRefusesAnOutdatedCopyOfItsDataDirectory`, `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
+**Test.** `TestBackupRefusesADataDirectoryWithoutEarlierSegments`, `TestCheckFindsEachMissingOrTruncatedObject`, `TestListingAloneProvesNoDamage`, `TestFailureOfAnyListingFailsTheCheck`, `TestCheckAddsTheDigestsThatRelease040Omits`, `TestBackupRefusesADataDirectoryWithoutAnEarlierGeneration`, `TestBackupRefusesAnOutdatedCopyOfItsDataDirectory`, `TestBackupAdoptsNoMissingObjectOfAFailedRun`, `TestBackupWritesNothingWithoutItsDataDirectory`, `TestBackupCommitsNoObjectThatHasVanishedDuringTheRun`.
 
 **Cost.** One listing and one read of the record for each changed volume, and the same for each adopted one. Not measured.
+Each run also lists all of `data/`, so one with nothing new no longer takes a time that is independent of the backup's size. The first run after release 0.4.0 reads every record.

@@ -12,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
 	"github.com/mosaic-lens/smalti/internal/backup/target"
 	"github.com/mosaic-lens/smalti/internal/backup/target/targettest"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // hideData removes the objects below "data/" whose names have suffix, as a mount or an unmount does, and returns them.
@@ -119,24 +118,55 @@ func TestBackupRefusesADataDirectoryWithoutAnEarlierGeneration(t *testing.T) {
 }
 
 func TestBackupRefusesADataDirectoryWithoutEarlierSegments(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		objects := targettest.NewMemory(nil)
-		id := c.saveFiles(1)[0]
-		c.sealImmediately(id)
-		time.Sleep(time.Minute)
-		c.requireBackup(capture.Config{Target: objects})
-		c.sealImmediately(c.saveFiles(1)[0])
-		c.requireBackup(capture.Config{Target: objects})
-		require.NotEmpty(c.t, c.hideData(objects, ".0"))
-		_, err := c.runBackup(capture.Config{Target: objects})
-		knownbug.ExpectFailure(c.t, "A backup does not notice missing file contents of earlier runs", "An error is expected", func(t require.TestingT) {
-			require.Error(t, err)
+	for _, remedy := range []string{"copy", "repair"} {
+		t.Run(remedy, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+				config := capture.Config{Target: targettest.NewMemory(nil)}
+				objects, id := config.Target.(*targettest.Memory), c.saveFiles(1)[0]
+				c.sealImmediately(id)
+				time.Sleep(time.Minute)
+				c.requireBackup(config)
+				hidden := c.hideData(objects, ".0")
+				require.Len(c.t, hidden, 1)
+				laterID := c.saveFiles(1)[0]
+				manifest, err := c.runBackup(config)
+				require.Nil(c.t, manifest)
+				require.ErrorIs(c.t, err, repository.ErrDamaged)
+				require.ErrorContains(c.t, err, fmt.Sprintf("the volumes %d lack", c.parseVolume(id)))
+
+				for name, content := range hidden {
+					require.NoError(c.t, objects.Put(c.t.Context(), name, content[:len(content)-1]))
+					_, err = c.runBackup(config)
+					require.ErrorContains(c.t, err, name+" is truncated")
+					if remedy == "copy" {
+						require.NoError(c.t, objects.Put(c.t.Context(), name, content))
+					} else {
+						config.RepairedVolumes = []uint32{c.parseVolume(id)}
+					}
+				}
+				c.requireBackup(config)
+				c.requireIntactBackup(objects, id)
+				c.requireIntactBackup(objects, laterID)
+			})
 		})
+	}
+}
+
+func TestRepairOfAnUnavailableVolumeSavesTheOtherFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects, id := targettest.NewMemory(nil), c.saveFiles(1)[0]
+		c.requireBackup(capture.Config{Target: objects})
+		require.Len(c.t, c.hideData(objects, ".0"), 1)
+		c.replaceAllServers()
+		laterID := c.saveFiles(1)[0]
+		manifest, err := c.runBackup(capture.Config{Target: objects, RepairedVolumes: []uint32{c.parseVolume(id)}})
+		require.ErrorContains(c.t, err, "may lack saved files")
+		require.EqualValues(c.t, 1, manifest.FindVolume(c.parseVolume(laterID)).GetLiveCount())
 	})
 }
 
 func TestBackupAdoptsNoMissingObjectOfAFailedRun(t *testing.T) {
-	for name, suffix := range map[string]string{"all objects": "", "chunks": ".0"} {
+	for name, suffix := range map[string]string{"all objects": "", "chunks": ".0", "truncated chunks": ".0"} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 				id, objects := c.saveFiles(1)[0], targettest.NewMemory(nil)
@@ -149,7 +179,13 @@ func TestBackupAdoptsNoMissingObjectOfAFailedRun(t *testing.T) {
 				_, err := c.runBackup(capture.Config{Target: objects})
 				require.ErrorIs(c.t, err, target.ErrFull)
 				objects.CheckOperation = nil
-				require.NotEmpty(c.t, c.hideData(objects, suffix))
+				hidden := c.hideData(objects, suffix)
+				require.NotEmpty(c.t, hidden)
+				if name == "truncated chunks" {
+					for objectName, content := range hidden {
+						require.NoError(c.t, objects.Put(c.t.Context(), objectName, content[:len(content)-1]))
+					}
+				}
 				c.requireIntactBackup(objects, id)
 			})
 		})

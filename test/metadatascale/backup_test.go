@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/backup/capture"
@@ -18,7 +19,7 @@ import (
 
 var measuresBackup = flag.Bool("backup", false, "run TestBackupWithNothingNew")
 
-// The simulated servers have no content, so the previous backup has only a manifest. A backup that read anything else would fail.
+// The simulated servers have no content, so the previous backup has only a manifest and one placeholder for each record. A backup that read those would fail.
 func TestBackupWithNothingNew(t *testing.T) {
 	if !*measuresBackup {
 		t.Skip("run with: make bench-backup-scale")
@@ -39,12 +40,21 @@ func TestBackupWithNothingNew(t *testing.T) {
 			isConfirmed = isConfirmed && listed.Digest != 0
 			previous.Volumes = append(previous.Volumes, &repository.VolumeSummary{
 				Volume: listed.Volume, Digest: listed.Digest, LiveCount: uint64(d.size.filesPerVolume), LiveBytes: d.size.getVolumeBytes(),
-				Record: &repository.ObjectRef{Name: repository.NewDataName(1, listed.Volume), Length: 1 << 17},
 			})
 		}))
 	}
 	backups, err := repository.OpenOrCreate(ctx, config.Target, config.Key, previous.Cluster.Position.Incarnation)
 	require.NoError(t, err)
+	var writes errgroup.Group
+	writes.SetLimit(256)
+	for _, summary := range previous.Volumes {
+		writes.Go(func() (err error) {
+			summary.Record, err = backups.WriteObject(ctx, repository.NewDataName(1, summary.Volume), nil)
+			summary.ObjectDigest = repository.ComputeObjectDigest([]*repository.ObjectRef{summary.Record})
+			return err
+		})
+	}
+	require.NoError(t, writes.Wait())
 	require.NoError(t, backups.Commit(ctx, previous))
 	for range 3 {
 		config.Counters = new(clusterclient.Counters)

@@ -187,7 +187,7 @@ func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest,
 	if err != nil {
 		return nil, err
 	}
-	if err := b.repository.CheckNewObjects(ctx, manifest, b.previous, b.RepairedVolumes); err != nil {
+	if err := b.checkObjects(ctx, manifest); err != nil {
 		return nil, err
 	}
 	return manifest, b.repository.Commit(ctx, manifest)

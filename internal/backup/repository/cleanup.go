@@ -92,13 +92,13 @@ func parseNameElement(name string, index int) (number uint64, isValid bool) {
 	return number, err == nil
 }
 
-// listUsedNames returns the objects of a volume in manifest, or of its index if volume is 0.
-func (r *Repository) listUsedNames(ctx context.Context, manifest *Manifest, volume uint32) (names []string, err error) {
+// listUsedObjects returns the objects of a volume in manifest, or of its index if volume is 0.
+func (r *Repository) listUsedObjects(ctx context.Context, manifest *Manifest, volume uint32) (objects []*ObjectRef, err error) {
 	if volume == 0 {
 		for _, file := range manifest.Index.GetFiles() {
-			names = append(names, file.Object.GetName())
+			objects = append(objects, file.Object)
 		}
-		return names, nil
+		return objects, nil
 	}
 	summary := manifest.FindVolume(volume)
 	if summary == nil {
@@ -108,12 +108,16 @@ func (r *Repository) listUsedNames(ctx context.Context, manifest *Manifest, volu
 	if err != nil {
 		return nil, err
 	}
-	for _, segment := range record.Segments {
-		for index := range segment.countChunks() {
-			names = append(names, formatChunkName(segment.Name, index))
-		}
+	return record.listObjects(summary), nil
+}
+
+// listUsedNames returns the names of listUsedObjects.
+func (r *Repository) listUsedNames(ctx context.Context, manifest *Manifest, volume uint32) (names []string, err error) {
+	objects, err := r.listUsedObjects(ctx, manifest, volume)
+	for _, object := range objects {
+		names = append(names, object.GetName())
 	}
-	return append(names, summary.Record.Name), nil
+	return names, err
 }
 
 func ignoreDamage(err error) error {

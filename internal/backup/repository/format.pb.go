@@ -443,8 +443,10 @@ type VolumeSummary struct {
 	IsArchive    bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
 	// An importer kept replacing the map, before the cutover, so the map may name files that the backup lacks.
 	IsMapUnsettled bool `protobuf:"varint,14,opt,name=is_map_unsettled,json=isMapUnsettled,proto3" json:"is_map_unsettled,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The result of ComputeObjectDigest for the record and the chunks of its segments. Release 0.4.0 omits it.
+	ObjectDigest  uint64 `protobuf:"fixed64,20,opt,name=object_digest,json=objectDigest,proto3" json:"object_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeSummary) Reset() {
@@ -573,6 +575,13 @@ func (x *VolumeSummary) GetIsMapUnsettled() bool {
 		return x.IsMapUnsettled
 	}
 	return false
+}
+
+func (x *VolumeSummary) GetObjectDigest() uint64 {
+	if x != nil {
+		return x.ObjectDigest
+	}
+	return 0
 }
 
 // VolumeRecord describes one volume. Its live files are those of its segments that have no tombstone.
@@ -1360,7 +1369,7 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"collection\x18\x02 \x01(\tR\n" +
 	"collection\x12\x1d\n" +
 	"\n" +
-	"file_count\x18\x03 \x01(\x04R\tfileCount\"\xf5\x03\n" +
+	"file_count\x18\x03 \x01(\x04R\tfileCount\"\x9a\x04\n" +
 	"\rVolumeSummary\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.smalti.backup.ObjectRefR\x06record\x12\x16\n" +
@@ -1383,7 +1392,8 @@ const file_internal_backup_repository_format_proto_rawDesc = "" +
 	"mapVersion\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12(\n" +
-	"\x10is_map_unsettled\x18\x0e \x01(\bR\x0eisMapUnsettled\"\x82\x02\n" +
+	"\x10is_map_unsettled\x18\x0e \x01(\bR\x0eisMapUnsettled\x12#\n" +
+	"\robject_digest\x18\x14 \x01(\x06R\fobjectDigest\"\x82\x02\n" +
 	"\fVolumeRecord\x12D\n" +
 	"\vdescription\x18\x01 \x01(\v2\".smalti.protocol.VolumeDescriptionR\vdescription\x12\x1e\n" +
 	"\n" +

@@ -357,6 +357,14 @@ func (m *VolumeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObjectDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ObjectDigest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.IsMapUnsettled {
 		i--
 		if m.IsMapUnsettled {
@@ -1359,6 +1367,9 @@ func (m *VolumeSummary) SizeVT() (n int) {
 	}
 	if m.IsMapUnsettled {
 		n += 2
+	}
+	if m.ObjectDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2747,6 +2758,16 @@ func (m *VolumeSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMapUnsettled = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectDigest", wireType)
+			}
+			m.ObjectDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObjectDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5685,6 +5706,16 @@ func (m *VolumeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMapUnsettled = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectDigest", wireType)
+			}
+			m.ObjectDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObjectDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,9 +45,13 @@ func formatDataDirectory(generation uint64) string {
 	return fmt.Sprintf("%s%010d/", dataDirectory, generation)
 }
 
+func formatVolumeDirectory(generation uint64, volume uint32) string {
+	return fmt.Sprintf("%s%010d/", formatDataDirectory(generation), volume)
+}
+
 // NewDataName returns an unused name for an object of a volume. The index has the volume 0.
 func NewDataName(generation uint64, volume uint32) string {
-	return fmt.Sprintf("%s%010d/%s", formatDataDirectory(generation), volume, rand.Text())
+	return formatVolumeDirectory(generation, volume) + rand.Text()
 }
 
 func (r *Repository) listNames(ctx context.Context, directory string) (names []string, err error) {

@@ -144,7 +144,7 @@ func (r *Repository) FindMissingWork(ctx context.Context, generation uint64, wor
 	group.SetLimit(maxConcurrentChecks)
 	for volume, volumeWork := range byVolume {
 		group.Go(func() error {
-			err := r.removePresentWork(ctx, fmt.Sprintf("%s%010d/", directory, volume), volumeWork)
+			err := r.removePresentWork(ctx, formatVolumeDirectory(generation, volume), volumeWork)
 			mutex.Lock()
 			defer mutex.Unlock()
 			missing.Volumes = append(missing.Volumes, volumeWork.Volumes...)
@@ -156,36 +156,41 @@ func (r *Repository) FindMissingWork(ctx context.Context, generation uint64, wor
 	return missing, group.Wait()
 }
 
-// removePresentWork removes the elements of work whose objects below directory all exist. work has at most one summary.
+// removePresentWork removes the elements of work whose objects below directory all exist, with their sizes. work has at most one summary.
 func (r *Repository) removePresentWork(ctx context.Context, directory string, work *Progress) error {
-	names, err := r.listNames(ctx, directory)
-	if err != nil {
+	sizes := map[string]int64{}
+	if err := r.addSizes(ctx, directory, sizes); err != nil {
 		return err
 	}
-	slices.Sort(names)
-	isPresent := func(name string) bool {
-		_, isListed := slices.BinarySearch(names, name)
-		return isListed || !strings.HasPrefix(name, directory)
+	var readErr error
+	isPresent := func(object *ObjectRef) bool {
+		size, isListed := sizes[object.Name]
+		if isListed && size != object.getStoredSize() {
+			_, err := r.ReadObject(ctx, object)
+			readErr = cmp.Or(readErr, ignoreDamage(err))
+			return err == nil
+		}
+		return isListed || !strings.HasPrefix(object.Name, directory)
 	}
 	lacksChunk := func(segment *StoredSegment) bool {
 		for index := range segment.countChunks() {
-			if !isPresent(formatChunkName(segment.Name, index)) {
+			if !isPresent(segment.describeChunk(index)) {
 				return true
 			}
 		}
 		return false
 	}
-	work.IndexFiles = slices.DeleteFunc(work.IndexFiles, func(file *IndexFile) bool { return isPresent(file.Object.Name) })
+	work.IndexFiles = slices.DeleteFunc(work.IndexFiles, func(file *IndexFile) bool { return isPresent(file.Object) })
 	work.Segments = slices.DeleteFunc(work.Segments, func(pending *PendingSegment) bool {
 		segment, err := DecodeSegment(pending.Segment)
 		return err == nil && !lacksChunk(segment)
 	})
 	if len(work.Volumes) == 0 {
-		return nil
+		return readErr
 	}
 	record, err := r.ReadVolume(ctx, work.Volumes[0])
 	if err == nil && !slices.ContainsFunc(record.Segments, lacksChunk) {
 		work.Volumes = nil
 	}
-	return ignoreDamage(err)
+	return cmp.Or(readErr, ignoreDamage(err))
 }

@@ -54,6 +54,10 @@ func formatChunkName(segmentName string, index int64) string {
 
 func (s *StoredSegment) countChunks() int64 { return (s.Manifest.Length() + ChunkSize - 1) / ChunkSize }
 
+func (s *StoredSegment) describeChunk(index int64) *ObjectRef {
+	return &ObjectRef{Name: formatChunkName(s.Name, index), Length: uint64(min(s.Manifest.Length()-index*ChunkSize, ChunkSize))}
+}
+
 // SegmentWriter writes segments one after another, and keeps its two buffers between them.
 type SegmentWriter struct {
 	repository            *Repository
@@ -184,8 +188,7 @@ func (c *chunkReader) ReadAt(output []byte, offset int64) (count int, err error)
 	for count < len(output) {
 		position := offset + int64(count)
 		if index := position / ChunkSize; c.chunk == nil || c.index != index {
-			length := min(c.segment.Manifest.Length()-index*ChunkSize, ChunkSize)
-			chunk, err := c.repository.ReadObject(c.ctx, &ObjectRef{Name: formatChunkName(c.segment.Name, index), Length: uint64(length)})
+			chunk, err := c.repository.ReadObject(c.ctx, c.segment.describeChunk(index))
 			if err != nil {
 				return count, err
 			}

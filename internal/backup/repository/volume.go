@@ -68,7 +68,20 @@ func (r *Repository) WriteVolume(ctx context.Context, generation uint64, volume 
 		summary.OldestDeletionMs = volume.Deletions[0].TimeMs
 	}
 	summary.Record, err = r.writeMessage(ctx, NewDataName(generation, description.Id), record)
+	if err == nil {
+		summary.ObjectDigest = ComputeObjectDigest(volume.listObjects(summary))
+	}
 	return summary, err
+}
+
+// listObjects returns the chunks of all segments, and then the record of summary.
+func (v *Volume) listObjects(summary *VolumeSummary) (objects []*ObjectRef) {
+	for _, segment := range v.Segments {
+		for index := range segment.countChunks() {
+			objects = append(objects, segment.describeChunk(index))
+		}
+	}
+	return append(objects, summary.Record)
 }
 
 // ListStoredKeys returns the keys of all segments.

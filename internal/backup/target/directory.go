@@ -50,6 +50,11 @@ func (d Directory) List(ctx context.Context, prefix string, visit func(name stri
 	return directory{path: string(d)}.List(ctx, prefix, visit)
 }
 
+// ListSizes implements Target.
+func (d Directory) ListSizes(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	return directory{path: string(d)}.ListSizes(ctx, prefix, visit)
+}
+
 // RequireMarker returns objects with a guard for a Directory, whose path leads to another file system after an unmount.
 // Each operation then fails with ErrUnavailable unless the directory that it uses has the object name with content.
 func RequireMarker(objects Target, name string, content []byte) Target {
@@ -196,6 +201,16 @@ func (d directory) List(ctx context.Context, prefix string, visit func(name stri
 		}
 	}
 	return err
+}
+
+func (d directory) ListSizes(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	return d.List(ctx, prefix, func(name string) error {
+		status, err := os.Stat(d.getPath(name))
+		if err != nil {
+			return visit(name, -1) // Get reports the cause.
+		}
+		return visit(name, status.Size())
+	})
 }
 
 // isDirectory is also true of a dangling link, so that its listing fails.

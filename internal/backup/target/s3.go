@@ -158,13 +158,17 @@ func (t *s3Target) Delete(ctx context.Context, name string) error {
 }
 
 func (t *s3Target) List(ctx context.Context, directory string, visit func(name string) error) error {
+	return t.ListSizes(ctx, directory, func(name string, _ int64) error { return visit(name) })
+}
+
+func (t *s3Target) ListSizes(ctx context.Context, directory string, visit func(name string, size int64) error) error {
 	for pages := s3.NewListObjectsV2Paginator(t.client, &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: new(t.prefix + directory)}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return t.convertError("list", directory, err)
 		}
 		for _, object := range page.Contents {
-			if err := visit(strings.TrimPrefix(aws.ToString(object.Key), t.prefix)); err != nil {
+			if err := visit(strings.TrimPrefix(aws.ToString(object.Key), t.prefix), *cmp.Or(object.Size, new(int64(-1)))); err != nil {
 				return err
 			}
 		}

@@ -30,6 +30,8 @@ type Target interface {
 	Delete(ctx context.Context, name string) error
 	// List calls visit with the names below directory, which ends with "/", in ascending order.
 	List(ctx context.Context, directory string, visit func(name string) error) error
+	// ListSizes is List with the size of each object in bytes, or -1 if that is unknown.
+	ListSizes(ctx context.Context, directory string, visit func(name string, size int64) error) error
 }
 
 // NormalizeLocation returns one text for the spellings of a location that Open accepts.

@@ -31,6 +31,12 @@ func CheckContract(t *testing.T, objects target.Target) {
 	require.Equal(t, "first", string(content))
 	require.Equal(t, names, listNames("data/"))
 	require.Equal(t, names[:2], listNames("data/1/"))
+	sizes := map[string]int64{}
+	require.NoError(t, objects.ListSizes(ctx, "data/", func(name string, size int64) error {
+		sizes[name] = size
+		return nil
+	}))
+	require.Equal(t, map[string]int64{names[0]: 5, names[1]: 1, names[2]: 0}, sizes)
 	for _, name := range append(names, "data/absent") {
 		require.NoError(t, objects.Delete(ctx, name))
 	}

@@ -88,14 +88,23 @@ func (m *Memory) Delete(ctx context.Context, name string) error {
 
 // List implements target.Target.
 func (m *Memory) List(ctx context.Context, directory string, visit func(name string) error) error {
-	var names []string
+	return m.ListSizes(ctx, directory, func(name string, _ int64) error { return visit(name) })
+}
+
+// ListSizes implements target.Target.
+func (m *Memory) ListSizes(ctx context.Context, directory string, visit func(name string, size int64) error) error {
+	sizes := map[string]int64{}
 	err := m.runOperation(ctx, "list", directory, func() error {
-		names = slices.Sorted(maps.Keys(m.objects))
+		for name, content := range m.objects {
+			if strings.HasPrefix(name, directory) {
+				sizes[name] = int64(len(content))
+			}
+		}
 		return nil
 	})
-	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, directory) {
-			err = visit(name)
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if err == nil {
+			err = visit(name, sizes[name])
 		}
 	}
 	return err
