@@ -77,7 +77,11 @@ func (c *indexCopy) addToManifest(ctx context.Context, manifest *repository.Mani
 	previous := indexcopy.LimitTimes(c.previous.GetIndex(), c.getTimeLimitMs())
 	// Nobody has deleted the objects of a replaced index, so they stay live, like missing files.
 	if indexcopy.MarkReplacedPoints(previous, c.saved, c.confirmed.hasCause(repository.RefusalCause_EMPTY_INDEX, "")) {
-		causes.addDivergence(manifest, repository.RefusalCause_EMPTY_INDEX, "the name index was replaced by an empty one")
+		description := "the name index was replaced by an empty one"
+		if point := indexcopy.GetCurrentPoint(c.saved); point.GetParentHistoryId() != 0 && point.RootHistoryId == 0 {
+			description += ", or restored more than once"
+		}
+		causes.addDivergence(manifest, repository.RefusalCause_EMPTY_INDEX, description)
 	}
 	if indexcopy.HasReplacedPoint(previous) {
 		// The index has lost its later deletes too.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/backup/indexcopy"
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func newIndexBackup(historyID int64, sequence uint64) *repository.IndexBackup {
@@ -72,7 +71,7 @@ func TestRestoredHistoryReplacesOnlyThePointsOfAnotherRoot(t *testing.T) {
 	// Release 0.4.0 records no root.
 	for _, previous := range []*repository.IndexBackup{newRestoredIndexBackup(10, 10, 20), newIndexBackup(20, 1)} {
 		require.False(t, isReplaced(previous, newRestoredIndexBackup(10, 30, 40)), "two restores")
-		require.False(t, isReplaced(previous, newRestoredIndexBackup(0, 30, 40)), "two restores at cluster version 4")
+		require.False(t, isReplaced(previous, newRestoredIndexBackup(0, 20, 40)), "one more restore at cluster version 4")
 		require.True(t, isReplaced(previous, newRestoredIndexBackup(30, 30, 40)), "an empty start and a restore")
 		require.True(t, isReplaced(previous, newRestoredIndexBackup(30, 40, 50)), "an empty start and two restores")
 	}
@@ -81,9 +80,23 @@ func TestRestoredHistoryReplacesOnlyThePointsOfAnotherRoot(t *testing.T) {
 	replaced, _ := addIndexAfter(t, newRestoredIndexBackup(10, 10, 20), newRestoredIndexBackup(30, 30, 40), nil)
 	require.True(t, isReplaced(replaced, newRestoredIndexBackup(30, 50, 60)), "two restores of the successor")
 	require.False(t, isReplaced(replaced, newRestoredIndexBackup(10, 50, 60)), "two restores of the replaced index")
+}
 
-	const title = "A restore omits the objects of an index that was replaced before cluster version 5"
-	knownbug.ExpectFailure(t, title, "Should be true", func(t require.TestingT) {
-		require.True(t, isReplaced(newRestoredIndexBackup(20, 0, 20), newRestoredIndexBackup(0, 40, 50)), "an empty start and two restores at cluster version 4")
-	})
+// At cluster version 4, two restores leave the same state with and without an empty start before them.
+func TestHistoryWithoutARootOrAKnownParentMayHaveReplacedTheIndex(t *testing.T) {
+	rootless := newRestoredIndexBackup(0, 40, 50)
+	for _, previous := range []*repository.IndexBackup{newRestoredIndexBackup(20, 0, 20), newRestoredIndexBackup(0, 10, 20), newIndexBackup(20, 1)} {
+		marked, causes := addIndexAfter(t, previous, rootless, nil)
+		require.True(t, marked.Points[0].IsReplaced)
+		require.Contains(t, causes.joinTexts(), "replaced by an empty one, or restored more than once")
+
+		merged, laterCauses := addIndexAfter(t, marked, rootless, nil)
+		require.True(t, merged.Points[0].IsReplaced)
+		require.False(t, merged.Points[1].IsReplaced)
+		require.Empty(t, laterCauses)
+
+		merged, laterCauses = addIndexAfter(t, merged, rootless, causes)
+		require.False(t, indexcopy.HasReplacedPoint(merged), "the operator has confirmed the state")
+		require.Empty(t, laterCauses)
+	}
 }

@@ -57,9 +57,10 @@ func MarkReplacedPoints(previous, saved *repository.IndexBackup, isConfirmed boo
 		return later != nil && (later.HistoryId == point.HistoryId || later.ParentHistoryId == point.HistoryId || hasSameRoot)
 	}
 	// The restore of any history that the backup knows is an operator's choice to give up the later objects.
+	// Without a root, only the parent shows that: an empty start and two restores before cluster version 5 equal three restores.
 	mayRestorePoint := func(point *repository.IndexPoint) bool {
-		isRootUnknown := later.RootHistoryId == 0 || point.RootHistoryId == 0 && later.RootHistoryId <= point.HistoryId // A restore raises the id.
-		return isRootUnknown || continuesPoint(point)
+		mayShareRoot := later.RootHistoryId != 0 && point.RootHistoryId == 0 && later.RootHistoryId <= point.HistoryId // A restore raises the id.
+		return mayShareRoot || continuesPoint(point)
 	}
 	mayBeRestored := later.GetParentHistoryId() != 0 && slices.ContainsFunc(previous.GetPoints(), mayRestorePoint)
 	isMarked = earlier != nil && !earlier.IsReplaced && !mayBeRestored && !continuesPoint(earlier)
