@@ -41,6 +41,44 @@ func TestSavedFileUnderAnAbandonedIDIsNotDeleted(t *testing.T) {
 	}
 }
 
+func TestEveryDeleteOfAnAbandonedIDNamesItsContent(t *testing.T) {
+	for _, isRemoveDenied := range []bool{false, true} {
+		const deleteCount = 6 // The later ones follow a 404.
+		summaries := make(chan *protocol.ContentSummary, deleteCount)
+		recordDelete := func(summary *protocol.ContentSummary) (*protocol.RemoveResponse, error) {
+			if summaries <- summary; len(summaries) < deleteCount {
+				return nil, errNoReplica
+			}
+			return nil, rpc.Errorf(rpc.Conflict, "other content")
+		}
+		server, address := startMockReplica(t)
+		protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) {
+			return nil, rpc.Errorf(rpc.NotFound, "never saved")
+		})
+		protocol.Remove.Handle(server, func(_ context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {
+			if isRemoveDenied {
+				return nil, rpc.Errorf(rpc.PermissionDenied, "an assign token")
+			}
+			return recordDelete(request.ExpectedContent)
+		})
+		protocol.Abandon.Handle(server, func(_ context.Context, request *protocol.AbandonRequest) (*protocol.RemoveResponse, error) {
+			return recordDelete(request.ExpectedContent)
+		})
+		store, err := New(Config{Addresses: []string{address}, RetryTimeout: time.Millisecond})
+		require.NoError(t, err)
+		body, err := store.newSource(t.Context(), strings.NewReader("photo"))
+		require.NoError(t, err)
+		store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "token", body)
+		require.Eventually(t, func() bool { return len(summaries) == deleteCount }, 20*time.Second, time.Millisecond)
+		require.NoError(t, store.Close())
+		for range deleteCount {
+			summary := <-summaries
+			require.EqualValues(t, len("photo"), summary.GetSize())
+			require.Equal(t, crc32.Checksum([]byte("photo"), castagnoli), summary.GetChecksum())
+		}
+	}
+}
+
 // A late commit of the abandoned upload gives the client the same answers.
 func TestEqualFileOfAnotherClientUnderAnAbandonedIDIsNotDeleted(t *testing.T) {
 	isDeleted := deletesSavedFile(t, strings.NewReader("photo"), []byte("photo"))
@@ -64,18 +102,24 @@ func TestClientSkipsAnAbandonedIDThatIsIssuedAgain(t *testing.T) {
 	require.False(t, isDeleted, "the client has deleted the file that it has saved")
 }
 
-// deletesSavedFile abandons the id of abandonedContent during an outage, after which that id has savedContent.
-// It reports whether the client deletes the id after the outage.
-func deletesSavedFile(t *testing.T, abandonedContent io.Reader, savedContent []byte) bool {
-	var isOutageOver, isDeleted atomic.Bool
+// startMockReplica returns a server that is the only location of every volume.
+func startMockReplica(t *testing.T) (_ *rpc.Server, address string) {
 	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 	listener := httptest.NewServer(server)
 	t.Cleanup(listener.Close)
 	t.Cleanup(server.Close)
-	address := listener.Listener.Addr().String()
+	address = listener.Listener.Addr().String()
 	protocol.Lookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 		return &protocol.LookupResponse{Locations: []*protocol.Location{{Address: address}}}, nil
 	})
+	return server, address
+}
+
+// deletesSavedFile abandons the id of abandonedContent during an outage, after which that id has savedContent.
+// It reports whether the client deletes the id after the outage.
+func deletesSavedFile(t *testing.T, abandonedContent io.Reader, savedContent []byte) bool {
+	var isOutageOver, isDeleted atomic.Bool
+	server, address := startMockReplica(t)
 	checksum := crc32.Checksum(savedContent, crc32.MakeTable(crc32.Castagnoli))
 	protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) {
 		isOutageOver.Store(true)

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,14 +25,7 @@ func TestAbandonedIDIsDeletedWhileItsReadIsUndecided(t *testing.T) {
 	} {
 		var readCount, statCount atomic.Int64
 		var isDeleted atomic.Bool
-		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
-		listener := httptest.NewServer(server)
-		t.Cleanup(listener.Close)
-		t.Cleanup(server.Close)
-		address := listener.Listener.Addr().String()
-		protocol.Lookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-			return &protocol.LookupResponse{Locations: []*protocol.Location{{Address: address}}}, nil
-		})
+		server, address := startMockReplica(t)
 		protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) {
 			readCount.Add(1)
 			return nil, readstate.RefuseUncommitted.Refusal(1)
@@ -49,9 +40,11 @@ func TestAbandonedIDIsDeletedWhileItsReadIsUndecided(t *testing.T) {
 				return &protocol.FileInfo{Size: uint64(size)}, nil
 			}
 		})
-		protocol.Remove.Handle(server, func(context.Context, *protocol.FileID) (*protocol.RemoveResponse, error) {
+		protocol.Remove.Handle(server, func(_ context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {
 			if readCount.Load() == 0 { // The first read ends the outage.
 				return nil, errNoReplica
+			} else if request.ExpectedContent != nil {
+				return nil, readstate.RefuseUncommitted.Refusal(1)
 			}
 			isDeleted.Store(true)
 			return &protocol.RemoveResponse{}, nil

@@ -32,16 +32,17 @@ func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error)
 	if err != nil {
 		return 0, exportError("delete", err)
 	}
-	size, err := c.remove(ctx, parsed)
+	size, err := c.remove(ctx, parsed, nil)
 	if err != nil {
 		return 0, exportError("delete "+id, err)
 	}
 	return size, nil
 }
 
-func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
+// remove deletes any content if expected is nil.
+func (c *Client) remove(ctx context.Context, id fileid.ID, expected *protocol.ContentSummary) (size int64, err error) {
 	request := c.encodeID(id)
-	request.ForwardedToken = auth.GetForwardedToken(ctx)
+	request.ForwardedToken, request.ExpectedContent = auth.GetForwardedToken(ctx), expected
 	var history writeHistory
 	err = c.callReplicas(ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, request)
@@ -68,7 +69,7 @@ type abandonedSet struct {
 // abandon deletes an id whose upload of body failed but may still be committed. Nobody
 // knows the id, so its file would otherwise occupy space forever. replicas are those of its assign.
 func (c *Client) abandon(id fileid.ID, token string, body *source, replicas ...*rpc.Client) {
-	isContent := body.newMatcher()
+	content := body.summarizeContent()
 	set, file := &c.abandoned, protocol.PackFile(id.Volume, id.Key())
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -77,7 +78,7 @@ func (c *Client) abandon(id fileid.ID, token string, body *source, replicas ...*
 	}
 	set.files[file] = struct{}{}
 	set.running.Go(func() {
-		c.removeAbandoned(id, token, replicas, isContent)
+		c.removeAbandoned(id, token, replicas, content)
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		delete(set.files, file)
@@ -85,19 +86,24 @@ func (c *Client) abandon(id fileid.ID, token string, body *source, replicas ...*
 }
 
 // removeAbandoned outlasts the outage that failed the upload, unless the client closes. A failure costs only space, and has no caller to report to.
-func (c *Client) removeAbandoned(id fileid.ID, token string, replicas []*rpc.Client, isContent func(FileInfo) bool) {
-	err := c.removeAssigned(id, token)
+// Metadata nodes that resume from snapshots of their memory can give the id to another upload, so a delete expects content.
+func (c *Client) removeAbandoned(id fileid.ID, token string, replicas []*rpc.Client, content *protocol.ContentSummary) {
+	isContent := func(info FileInfo) bool {
+		return uint64(info.Size) == content.Size && info.ETag == formatETag(content.Checksum)
+	}
+	err := c.removeAssigned(id, token, content)
 	for rpc.CodeOf(err).IsNodeSpecific() && !c.abandoned.isClosing() {
 		select {
 		case <-time.After(rand.N(max(c.config.RetryTimeout, maxRetryDelay))):
 		case <-c.abandoned.closing:
 		}
-		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
 		var info FileInfo
 		info, err = c.statAssigned(id, token)
-		isOwnContent := err == nil && isContent(info) || readstate.IsUncommittedRefusal(err) && c.storesOnlyContent(id, token, replicas, isContent)
-		if isOwnContent || errors.Is(err, ErrNotFound) {
-			err = c.removeAssigned(id, token)
+		switch {
+		case err == nil && isContent(info), errors.Is(err, ErrNotFound):
+			err = c.removeAssigned(id, token, content)
+		case readstate.IsUncommittedRefusal(err) && c.storesOnlyContent(id, token, replicas, isContent):
+			err = c.removeAssigned(id, token, nil) // The server's read would get the same refusal.
 		}
 	}
 }
@@ -138,11 +144,11 @@ func (c *Client) statAssigned(id fileid.ID, abandonToken string) (FileInfo, erro
 }
 
 // removeAssigned deletes an id that this client has assigned, with abandonToken if its own token may not delete.
-func (c *Client) removeAssigned(id fileid.ID, abandonToken string) error {
-	if _, err := c.remove(c.ctx, id); rpc.CodeOf(err) != rpc.PermissionDenied || abandonToken == "" {
+func (c *Client) removeAssigned(id fileid.ID, abandonToken string, expected *protocol.ContentSummary) error {
+	if _, err := c.remove(c.ctx, id, expected); rpc.CodeOf(err) != rpc.PermissionDenied || abandonToken == "" {
 		return err
 	}
-	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken}
+	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken, ExpectedContent: expected}
 	return c.callReplicas(c.ctx, callDelete, id, func(replicas []*rpc.Client) error {
 		_, err := protocol.Abandon.CallHedged(c.ctx, &c.removeHedger, replicas, request)
 		return err

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -193,20 +194,19 @@ func (s *source) describeFailure(err error) error {
 	return fmt.Errorf("%w (%w: %w)", err, errNotRepeatable, s.tail.getLoss())
 }
 
-// newMatcher returns a function that reports whether a saved file may have this content. It is valid after close.
-func (s *source) newMatcher() func(FileInfo) bool {
+// summarizeContent describes the file that an upload of s saves. If the content cannot be read again, no file matches the result.
+func (s *source) summarizeContent() *protocol.ContentSummary {
 	size, checksum := s.size, s.sentChecksum
 	if s.tail != nil {
 		size = s.head.Size() + s.tail.readBytes
 	} else if s.isHedgeable() {
 		hash := crc32.New(castagnoli)
 		if _, err := io.Copy(hash, io.LimitReader(&sourceReader{source: s}, size)); err != nil {
-			return func(FileInfo) bool { return false }
+			return &protocol.ContentSummary{Size: math.MaxInt64}
 		}
 		checksum = hash.Sum32()
 	}
-	eTag := formatETag(checksum)
-	return func(info FileInfo) bool { return info.Size == size && info.ETag == eTag }
+	return &protocol.ContentSummary{Size: uint64(size), Checksum: checksum}
 }
 
 // extendChecksum takes the bytes that a reader has read at offset. Each reader starts at offset 0.

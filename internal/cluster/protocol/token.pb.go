@@ -262,8 +262,10 @@ type AbandonRequest struct {
 	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// StatAbandoned describes what this server stores under the id, whether or not that is saved.
 	DescribesStoredCopy bool `protobuf:"varint,3,opt,name=describes_stored_copy,json=describesStoredCopy,proto3" json:"describes_stored_copy,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In Abandon: as in FileID.
+	ExpectedContent *ContentSummary `protobuf:"bytes,4,opt,name=expected_content,json=expectedContent,proto3" json:"expected_content,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AbandonRequest) Reset() {
@@ -317,11 +319,18 @@ func (x *AbandonRequest) GetDescribesStoredCopy() bool {
 	return false
 }
 
+func (x *AbandonRequest) GetExpectedContent() *ContentSummary {
+	if x != nil {
+		return x.ExpectedContent
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_token_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_token_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/token.proto\x12\x0fsmalti.protocol\"\xaa\x01\n" +
+	"%internal/cluster/protocol/token.proto\x12\x0fsmalti.protocol\x1a&internal/cluster/protocol/volume.proto\"\xaa\x01\n" +
 	"\x12VerifyTokenRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\rR\x05scope\x125\n" +
@@ -336,11 +345,12 @@ const file_internal_cluster_protocol_token_proto_rawDesc = "" +
 	"callerName\x12 \n" +
 	"\vcollections\x18\x03 \x03(\tR\vcollections\"0\n" +
 	"\x18IssueUploadTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"s\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xbf\x01\n" +
 	"\x0eAbandonRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\tR\x06fileId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x122\n" +
-	"\x15describes_stored_copy\x18\x03 \x01(\bR\x13describesStoredCopyB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x15describes_stored_copy\x18\x03 \x01(\bR\x13describesStoredCopy\x12J\n" +
+	"\x10expected_content\x18\x04 \x01(\v2\x1f.smalti.protocol.ContentSummaryR\x0fexpectedContentB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_token_proto_rawDescOnce sync.Once
@@ -361,14 +371,16 @@ var file_internal_cluster_protocol_token_proto_goTypes = []any{
 	(*VerifyTokenResponse)(nil),      // 2: smalti.protocol.VerifyTokenResponse
 	(*IssueUploadTokenResponse)(nil), // 3: smalti.protocol.IssueUploadTokenResponse
 	(*AbandonRequest)(nil),           // 4: smalti.protocol.AbandonRequest
+	(*ContentSummary)(nil),           // 5: smalti.protocol.ContentSummary
 }
 var file_internal_cluster_protocol_token_proto_depIdxs = []int32{
 	1, // 0: smalti.protocol.VerifyTokenRequest.upload:type_name -> smalti.protocol.UploadTarget
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: smalti.protocol.AbandonRequest.expected_content:type_name -> smalti.protocol.ContentSummary
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_token_proto_init() }
@@ -376,6 +388,7 @@ func file_internal_cluster_protocol_token_proto_init() {
 	if File_internal_cluster_protocol_token_proto != nil {
 		return
 	}
+	file_internal_cluster_protocol_volume_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

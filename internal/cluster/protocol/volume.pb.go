@@ -38,8 +38,11 @@ type FileID struct {
 	ReservedCollection string `protobuf:"bytes,50,opt,name=reserved_collection,json=reservedCollection,proto3" json:"reserved_collection,omitempty"`
 	// In Remove: the token of a gateway's caller, which also needs the permission.
 	ForwardedToken string `protobuf:"bytes,51,opt,name=forwarded_token,json=forwardedToken,proto3" json:"forwarded_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In Remove, if set: the call fails with Conflict if the id is saved with other content, and
+	// with the error of a read that cannot tell. Release 0.4.0 ignores it.
+	ExpectedContent *ContentSummary `protobuf:"bytes,52,opt,name=expected_content,json=expectedContent,proto3" json:"expected_content,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileID) Reset() {
@@ -128,6 +131,66 @@ func (x *FileID) GetForwardedToken() string {
 	return ""
 }
 
+func (x *FileID) GetExpectedContent() *ContentSummary {
+	if x != nil {
+		return x.ExpectedContent
+	}
+	return nil
+}
+
+// ContentSummary has the fields of a FileInfo that depend only on the content.
+type ContentSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentSummary) Reset() {
+	*x = ContentSummary{}
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentSummary) ProtoMessage() {}
+
+func (x *ContentSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentSummary.ProtoReflect.Descriptor instead.
+func (*ContentSummary) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ContentSummary) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ContentSummary) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type FileInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -146,7 +209,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +221,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +234,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileInfo) GetSize() uint64 {
@@ -241,7 +304,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +316,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +329,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PutRequest) GetId() *FileID {
@@ -341,7 +404,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +416,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +429,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetId() *FileID {
@@ -416,7 +479,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +491,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +504,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetResponse) GetInfo() *FileInfo {
@@ -467,7 +530,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +542,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +555,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemoveResponse) GetSize() uint64 {
@@ -506,7 +569,7 @@ var File_internal_cluster_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\x86\x02\n" +
+	"&internal/cluster/protocol/volume.proto\x12\x0fsmalti.protocol\"\xd2\x02\n" +
 	"\x06FileID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x19\n" +
 	"\bbase_key\x18\x02 \x01(\rR\abaseKey\x12\x1f\n" +
@@ -517,7 +580,11 @@ const file_internal_cluster_protocol_volume_proto_rawDesc = "" +
 	"batchIndex\x12\x1b\n" +
 	"\tis_needle\x18\x06 \x01(\bR\bisNeedle\x12/\n" +
 	"\x13reserved_collection\x182 \x01(\tR\x12reservedCollection\x12'\n" +
-	"\x0fforwarded_token\x183 \x01(\tR\x0eforwardedToken\"\xfa\x01\n" +
+	"\x0fforwarded_token\x183 \x01(\tR\x0eforwardedToken\x12J\n" +
+	"\x10expected_content\x184 \x01(\v2\x1f.smalti.protocol.ContentSummaryR\x0fexpectedContent\"@\n" +
+	"\x0eContentSummary\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xfa\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +
@@ -563,25 +630,27 @@ func file_internal_cluster_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_volume_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_protocol_volume_proto_goTypes = []any{
 	(*FileID)(nil),         // 0: smalti.protocol.FileID
-	(*FileInfo)(nil),       // 1: smalti.protocol.FileInfo
-	(*PutRequest)(nil),     // 2: smalti.protocol.PutRequest
-	(*GetRequest)(nil),     // 3: smalti.protocol.GetRequest
-	(*GetResponse)(nil),    // 4: smalti.protocol.GetResponse
-	(*RemoveResponse)(nil), // 5: smalti.protocol.RemoveResponse
+	(*ContentSummary)(nil), // 1: smalti.protocol.ContentSummary
+	(*FileInfo)(nil),       // 2: smalti.protocol.FileInfo
+	(*PutRequest)(nil),     // 3: smalti.protocol.PutRequest
+	(*GetRequest)(nil),     // 4: smalti.protocol.GetRequest
+	(*GetResponse)(nil),    // 5: smalti.protocol.GetResponse
+	(*RemoveResponse)(nil), // 6: smalti.protocol.RemoveResponse
 }
 var file_internal_cluster_protocol_volume_proto_depIdxs = []int32{
-	0, // 0: smalti.protocol.FileInfo.separate_id:type_name -> smalti.protocol.FileID
-	0, // 1: smalti.protocol.PutRequest.id:type_name -> smalti.protocol.FileID
-	0, // 2: smalti.protocol.GetRequest.id:type_name -> smalti.protocol.FileID
-	1, // 3: smalti.protocol.GetResponse.info:type_name -> smalti.protocol.FileInfo
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: smalti.protocol.FileID.expected_content:type_name -> smalti.protocol.ContentSummary
+	0, // 1: smalti.protocol.FileInfo.separate_id:type_name -> smalti.protocol.FileID
+	0, // 2: smalti.protocol.PutRequest.id:type_name -> smalti.protocol.FileID
+	0, // 3: smalti.protocol.GetRequest.id:type_name -> smalti.protocol.FileID
+	2, // 4: smalti.protocol.GetResponse.info:type_name -> smalti.protocol.FileInfo
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_volume_proto_init() }
@@ -595,7 +664,7 @@ func file_internal_cluster_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_volume_proto_rawDesc), len(file_internal_cluster_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

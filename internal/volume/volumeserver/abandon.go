@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/replica"
 )
 
 // handleStatAbandoned lets a caller that may not read a private file check that it is the one that it has abandoned.
@@ -25,6 +26,21 @@ func (s *Server) handleStatAbandoned(ctx context.Context, request *protocol.Aban
 	}
 	defer file.Close()
 	return &protocol.FileInfo{Size: uint64(file.Info.Size), Checksum: file.Info.Checksum}, nil
+}
+
+// checkSavedContent returns nil if id has the expected content, or no saved file.
+func (s *Server) checkSavedContent(ctx context.Context, local *replica.Replica, id fileid.ID, expected *protocol.ContentSummary) error {
+	file, err := s.reads.NewReader(local).Open(ctx, id.Key())
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if uint64(file.Info.Size) != expected.Size || file.Info.Checksum != expected.Checksum {
+		return rpc.Errorf(rpc.Conflict, "file %s is saved with other content than the delete expects", id)
+	}
+	return nil
 }
 
 // statStoredCopy includes retired replicas, since no move takes an uncommitted copy along.

@@ -1,6 +1,7 @@
 package volumeserver
 
 import (
+	"hash/crc32"
 	"net/http"
 	"testing"
 	"time"
@@ -57,4 +58,49 @@ func TestOnlyTheAbandonTokenOfAnIDAbandonsIt(t *testing.T) {
 	require.NoError(t, abandonFile(id.String(), token))
 	c.b.get(id).expect(http.StatusNotFound, "")
 	c.b.get(other).expectContent(content)
+}
+
+func TestDeleteThatNamesItsContentKeepsAnyOther(t *testing.T) {
+	c := startCluster(t)
+	summarizeContent := func(content string) *protocol.ContentSummary {
+		return &protocol.ContentSummary{Size: uint64(len(content)), Checksum: crc32.Checksum([]byte(content), crc32.MakeTable(crc32.Castagnoli))}
+	}
+	for name, deleteFile := range map[string]func(fileid.ID, *protocol.ContentSummary) error{
+		"Remove": func(id fileid.ID, expected *protocol.ContentSummary) error {
+			request := protocol.EncodeFileID(id)
+			request.ExpectedContent = expected
+			_, err := protocol.Remove.Call(t.Context(), c.a.getClient(), request)
+			return err
+		},
+		"Abandon": func(id fileid.ID, expected *protocol.ContentSummary) error {
+			token := c.authority.IssueAbandonToken(id.Volume, id.BaseKey, 1, time.Now().Add(time.Hour))
+			_, err := protocol.Abandon.Call(t.Context(), c.a.getClient(), &protocol.AbandonRequest{FileId: id.String(), Token: token, ExpectedContent: expected})
+			return err
+		},
+	} {
+		saved, unused := c.save([]byte("photo")), c.assign()
+		for _, otherContent := range []string{"video", "photos", ""} {
+			require.Equal(t, rpc.Conflict, rpc.CodeOf(deleteFile(saved, summarizeContent(otherContent))), name)
+		}
+		c.b.get(saved).expectContent([]byte("photo"))
+		for range 2 {
+			require.NoError(t, deleteFile(saved, summarizeContent("photo")), name)
+		}
+		c.b.get(saved).expect(http.StatusNotFound, rpc.DeletedMarker)
+		require.NoError(t, deleteFile(unused, summarizeContent("photo")), name)
+		c.b.get(unused).expect(http.StatusNotFound, rpc.DeletedMarker)
+	}
+}
+
+func TestDeleteThatNamesItsContentFailsWithTheRead(t *testing.T) {
+	c := startCluster(t)
+	id := c.save([]byte("photo"))
+	request := protocol.EncodeFileID(id)
+	request.ExpectedContent = &protocol.ContentSummary{Size: 1}
+	releaseBarriers := c.metadata.delayCalls("Sync")
+	defer releaseBarriers()
+	_, err := protocol.Remove.Call(t.Context(), c.a.getClient(), request)
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+	releaseBarriers()
+	c.b.get(id).expectContent([]byte("photo"))
 }

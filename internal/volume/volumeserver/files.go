@@ -85,6 +85,11 @@ func signSeparately(local *replica.Replica, id fileid.ID) fileid.ID {
 
 // DeleteFile implements blobapi.Backend.
 func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
+	return s.deleteMatchingFile(ctx, id, nil)
+}
+
+// deleteMatchingFile applies protocol.FileID.ExpectedContent. A nil expected matches any content.
+func (s *Server) deleteMatchingFile(ctx context.Context, id fileid.ID, expected *protocol.ContentSummary) (size int64, err error) {
 	release, err := s.deleteLimiter.Admit(ctx)
 	if err != nil {
 		return 0, err
@@ -92,7 +97,7 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 	defer func() { release(err) }()
 	// A refusal ends within a heartbeat or two: the replica set settles, or this server learns that its replica is gone.
 	for deadline := time.Now().Add(timeouts.Request); ; {
-		size, err = s.deleteOnce(ctx, id)
+		size, err = s.deleteOnce(ctx, id, expected)
 		if !errors.Is(err, metaclient.ErrCoordinatorRefused) || time.Until(deadline) < 2*deleteRetryDelay || !async.Sleep(ctx, deleteRetryDelay) {
 			return size, err
 		}
@@ -101,12 +106,15 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 
 const deleteRetryDelay = 50 * time.Millisecond
 
-func (s *Server) deleteOnce(ctx context.Context, id fileid.ID) (size int64, err error) {
+func (s *Server) deleteOnce(ctx context.Context, id fileid.ID, expected *protocol.ContentSummary) (size int64, err error) {
 	local, err := s.resolveForWrite(ctx, id)
 	if errors.Is(err, replica.ErrDropped) {
 		return 0, nil
 	}
-	isImported := errors.Is(err, replica.ErrReserved)
+	isImported := errors.Is(err, replica.ErrReserved) && expected == nil // Nobody abandons an imported id.
+	if err == nil && expected != nil {
+		err = s.checkSavedContent(ctx, local, id, expected)
+	}
 	if err == nil || isImported {
 		err = s.recordDelete(ctx, id, local)
 	}

@@ -210,7 +210,9 @@ func (s *Server) handleAbandon(ctx context.Context, request *protocol.AbandonReq
 	if err != nil {
 		return nil, err
 	}
-	return s.handleRemove(ctx, protocol.EncodeFileID(id))
+	encoded := protocol.EncodeFileID(id)
+	encoded.ExpectedContent = request.ExpectedContent
+	return s.handleRemove(ctx, encoded)
 }
 
 func (s *Server) authorizeAbandon(request *protocol.AbandonRequest) (fileid.ID, error) {
@@ -229,7 +231,7 @@ func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*p
 		ctx, err = s.authorizeRemove(ctx, id, request)
 	}
 	if err == nil {
-		size, err = s.DeleteFile(ctx, id)
+		size, err = s.deleteMatchingFile(ctx, id, request.ExpectedContent)
 	}
 	s.metrics.Deletes.Observe(startTime, size, err)
 	return &protocol.RemoveResponse{Size: uint64(size)}, err
