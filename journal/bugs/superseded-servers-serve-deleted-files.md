@@ -16,6 +16,7 @@ Once, repair recreated the index replicas, and `admin confirm-stopped` was run w
 
 5. From cluster version 5 on, a registration records the process's lease, and raises the cluster's maximum. A replica waits in step 2 for the longer of that maximum and its own lease, also without `outage-reads`.
    A metadata node lowers the maximum once no registered process has had so long a lease for its duration and a sixteenth, so the wait ends for a cluster that turns the setting off.
+6. The history position on every disk has that maximum, and a rebuild keeps the highest. The volumes in the catalogs have it too, but a volume that was sealed before the setting keeps 0.
 
 The recorded lease is at most an hour. Otherwise one mistyped setting would block deletes after every power loss for as long as it says, and correcting it would not help.
 
@@ -40,8 +41,8 @@ The originals resumed at 117.7 s, with 7 s of the lease used by either clock, an
 | Case | Why |
 |---|---|
 | Both clocks of every original fail together | See below |
-| The lease is 0 | The operator has chosen reads of any length. The argument below then needs no suspension. A record of that lease could only make the successors wait forever, also after an ordinary power loss, so it counts as none |
-| The successors have a shorter lease or no `outage-reads`, and the log lacks the originals' lease | A rebuild starts without the record, and only the servers that register restore it. The originals may also have lost the log before they could register at cluster version 5, or have a lease above an hour. A rebuild could read the maximum from the catalogs, which have that of each volume's last epoch; not tried |
+| The lease is 0 | The operator has chosen reads of any length. The argument below then needs no suspension. A record of that lease could only make the successors wait forever, also after an ordinary power loss, so it counts as none. We kept the value: it is never a default, and the only one that keeps the promise of release 0.4.0, reads through an outage of any length. `make test-promises-outage-reads` needs it too |
+| The successors have a shorter lease or no `outage-reads`, and the log lacks the originals' lease | The metadata is rebuilt only from disks that precede the lease. They equal those of a cluster that never had one, whose deletes must not wait. The originals may also have lost the log before they could register at cluster version 5, or have a lease above an hour. Refusing such a lease would leave only 0 for longer outages |
 
 A fence at the shards, which refuses a replica that their log has removed, was not built: the lease covers its one case. In the model of `TestEachDefenseOfOutageReadsFailsWithinTheFaultModel` it fails
 in a partition that leaves the shards with the old replicas, and full replicas and cached files need no shard at all.
@@ -57,7 +58,7 @@ Take any protocol in which the replicas of a volume, cut off from the log, answe
 The delete gets 202 in the third, since deletes are promised after a power loss. The copies and the metadata nodes see the same in the second, so it gets 202 there too.
 The originals see the same in the first and the second, so R gets 200 after that 202. Only a bound on clocks, an identity of hosts that no copy shares, or an operator's true statement after every power loss separates the executions, and each is a new assumption.
 
-**Tests.** `TestSupersededServersServeNoDeletedFile`, and those of `test/fencing/outage_lease_test.go`. `TestSupersededServersWithoutALeaseServeNoDeletedFile` and `TestSuccessorsWithOtherSettingsWaitForTheLeaseAfterARebuild` are expected to fail.
+**Tests.** `TestSupersededServersServeNoDeletedFile`, and those of `test/fencing/outage_lease_test.go`. `TestSupersededServersWithoutALeaseServeNoDeletedFile` and `TestSuccessorsWaitForTheLeaseAfterARebuildFromCopiesThatPrecedeIt` are expected to fail.
 
 **Cost.** By default, every read gets 503 while the metadata nodes have no majority, or while its server cannot reach them. With the setting, those reads end after 5 minutes, and deletes get 503 for 5 minutes and 19 s after all replicas
 of their volume have restarted at once. That wait lasts for one more lease after the setting is turned off, and applies to all servers if one has the setting. Each server then makes one more barrier a second. A normal read is unchanged; its speed was not measured.

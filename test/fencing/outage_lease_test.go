@@ -117,39 +117,76 @@ func TestSuccessorsWaitForTheLeaseOfServersThatTookPartInARebuild(t *testing.T) 
 	})
 }
 
+// deleteAfterRebuild cuts the servers off, rebuilds the metadata from copies of their disks, and deletes id at servers without outage-reads.
+// It returns the statuses of the reads at the original servers.
+func (c *cluster) deleteAfterRebuild(id string, copies [][]disk) (statuses []int) {
+	originals := c.listServers()
+	c.cutFromMetadata(originals...)
+	c.options.editServerConfig = disableOutageReads
+	c.wipeMetadataNodes(0, 1, 2)
+	var clones []*server
+	for index, original := range originals {
+		clones = append(clones, c.start(original.address, copies[index]...))
+		c.network.closeConnections(original.endpoint)
+	}
+	c.cutFromMetadata(originals...)
+	plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
+	_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
+	require.NoError(c.t, err)
+	time.Sleep(time.Second)
+	for index := range c.metadataNodes {
+		c.startMetadataNode(index, c.powerOffMetadataNode(index))
+		c.cutFromMetadata(originals...)
+	}
+	for index, clone := range clones {
+		clones[index] = c.start(clone.address, c.powerOff(clone)...)
+	}
+	c.waitUntilDeleted(clones[0], id)
+	for index, original := range originals {
+		c.powerOff(clones[index])
+		c.network.restoreListener(original.endpoint)
+	}
+	for range 5 { // The first reads use the connections to the copies.
+		statuses = append(statuses, c.listStatuses(id, originals...)...)
+	}
+	return statuses
+}
+
+func (c *cluster) copyServerDisks() (copies [][]disk) {
+	time.Sleep(3 * time.Second) // The servers sync their positions.
+	for _, s := range c.listServers() {
+		copies = append(copies, s.copyDisks())
+	}
+	return copies
+}
+
+// enableLeaseInTurn restarts each server with outage-reads and their lease.
+func (c *cluster) enableLeaseInTurn() {
+	c.options.editServerConfig = enableLease
+	for _, s := range c.listServers() {
+		c.startReady(s.address, c.powerOff(s)...)
+		time.Sleep(time.Second)
+	}
+}
+
+// The volume is sealed before the lease begins, so no entry of a catalog has the lease.
 func TestSuccessorsWithOtherSettingsWaitForTheLeaseAfterARebuild(t *testing.T) {
-	simulateWithLease(t, threeServers, func(c *cluster, originals []*server) {
+	skipWithDefaultReads(t)
+	simulateWith(t, 1, threeServers, options{editServerConfig: disableOutageReads}, func(c *cluster, _ []*server) {
 		id := c.saveFiles(1)[0]
-		time.Sleep(time.Second)
-		c.cutFromMetadata(originals...)
-		c.options.editServerConfig = disableOutageReads
-		c.wipeMetadataNodes(0, 1, 2)
-		var clones []*server
-		for _, original := range originals {
-			clones = append(clones, c.start(original.address, original.copyDisks()...))
-			c.network.closeConnections(original.endpoint)
-		}
-		c.cutFromMetadata(originals...)
-		plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()})
-		_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
-		require.NoError(c.t, err)
-		time.Sleep(time.Second)
-		for index := range c.metadataNodes {
-			c.startMetadataNode(index, c.powerOffMetadataNode(index))
-			c.cutFromMetadata(originals...)
-		}
-		for index, clone := range clones {
-			clones[index] = c.start(clone.address, c.powerOff(clone)...)
-		}
-		c.waitUntilDeleted(clones[0], id)
-		for index, original := range originals {
-			c.powerOff(clones[index])
-			c.network.restoreListener(original.endpoint)
-		}
-		var statuses []int
-		for range 5 { // The first reads use the connections to the copies.
-			statuses = append(statuses, c.listStatuses(id, originals...)...)
-		}
+		c.sealImmediately(id)
+		c.enableLeaseInTurn()
+		require.NotContains(c.t, c.deleteAfterRebuild(id, c.copyServerDisks()), http.StatusOK)
+	})
+}
+
+func TestSuccessorsWaitForTheLeaseAfterARebuildFromCopiesThatPrecedeIt(t *testing.T) {
+	skipWithDefaultReads(t)
+	simulateWith(t, 1, threeServers, options{editServerConfig: disableOutageReads}, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		copies := c.copyServerDisks()
+		c.enableLeaseInTurn()
+		statuses := c.deleteAfterRebuild(id, copies)
 		knownbug.ExpectFailure(c.t, "With `outage-reads`, superseded servers can serve deleted files", `should not contain 200`, func(t require.TestingT) {
 			require.NotContains(t, statuses, http.StatusOK)
 		})

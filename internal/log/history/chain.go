@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,8 @@ type Chain struct {
 	GetNextVolume func() uint32
 	// GetVolumeCeiling is the same for Position.VolumeCeiling.
 	GetVolumeCeiling func() uint32
+	// GetMaxOutageReadLease is the same for Position.MaxOutageReadLeaseNanoseconds.
+	GetMaxOutageReadLease func() time.Duration
 	// DescribeLoss, unless nil, sets the loss epochs and IsMigrating of a Position. It must be set before any concurrent use.
 	DescribeLoss func(*Position)
 }
@@ -96,6 +99,9 @@ func (c *Chain) GetPosition() *Position {
 	}
 	if c.GetVolumeCeiling != nil {
 		position.VolumeCeiling = c.GetVolumeCeiling()
+	}
+	if c.GetMaxOutageReadLease != nil {
+		position.MaxOutageReadLeaseNanoseconds = int64(c.GetMaxOutageReadLease())
 	}
 	return position
 }

@@ -50,8 +50,10 @@ type Position struct {
 	MinLossId uint64 `protobuf:"fixed64,16,opt,name=min_loss_id,json=minLossId,proto3" json:"min_loss_id,omitempty"`
 	// From cluster version 5 on: the backups' ceiling on volume ids, or 0. A recovery keeps the highest.
 	VolumeCeiling uint32 `protobuf:"varint,17,opt,name=volume_ceiling,json=volumeCeiling,proto3" json:"volume_ceiling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster version 5 on: the longest outage-read-lease that a volume server may hold. A recovery keeps the highest.
+	MaxOutageReadLeaseNanoseconds int64 `protobuf:"varint,18,opt,name=max_outage_read_lease_nanoseconds,json=maxOutageReadLeaseNanoseconds,proto3" json:"max_outage_read_lease_nanoseconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -171,6 +173,13 @@ func (x *Position) GetMinLossId() uint64 {
 func (x *Position) GetVolumeCeiling() uint32 {
 	if x != nil {
 		return x.VolumeCeiling
+	}
+	return 0
+}
+
+func (x *Position) GetMaxOutageReadLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.MaxOutageReadLeaseNanoseconds
 	}
 	return 0
 }
@@ -329,7 +338,7 @@ var File_internal_log_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_log_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xb4\x03\n" +
+	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xfe\x03\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -345,7 +354,8 @@ const file_internal_log_history_history_proto_rawDesc = "" +
 	"\fis_migrating\x18\x0e \x01(\bR\visMigrating\x12\x17\n" +
 	"\aloss_id\x18\x0f \x01(\x06R\x06lossId\x12\x1e\n" +
 	"\vmin_loss_id\x18\x10 \x01(\x06R\tminLossId\x12%\n" +
-	"\x0evolume_ceiling\x18\x11 \x01(\rR\rvolumeCeilingJ\x04\b\a\x10\v\"+\n" +
+	"\x0evolume_ceiling\x18\x11 \x01(\rR\rvolumeCeiling\x12H\n" +
+	"!max_outage_read_lease_nanoseconds\x18\x12 \x01(\x03R\x1dmaxOutageReadLeaseNanosecondsJ\x04\b\a\x10\v\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +

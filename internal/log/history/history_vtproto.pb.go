@@ -49,6 +49,13 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOutageReadLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.VolumeCeiling != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeCeiling))
 		i--
@@ -304,6 +311,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.VolumeCeiling != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeCeiling))
+	}
+	if m.MaxOutageReadLeaseNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOutageReadLeaseNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -587,6 +597,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VolumeCeiling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1168,6 +1197,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VolumeCeiling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOutageReadLeaseNanoseconds", wireType)
+			}
+			m.MaxOutageReadLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOutageReadLeaseNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -79,6 +80,8 @@ type RecoveredCluster struct {
 	Groups []*Group
 	// VolumeCeiling is as in protocol.BackupRecord. NextVolume may exceed it.
 	VolumeCeiling uint32
+	// MaxOutageReadLease covers the processes that still run on the replaced metadata.
+	MaxOutageReadLease time.Duration
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -88,6 +91,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.nextVolume.Store(r.NextVolume)
 	c.lastRestart.Store(&RestartRecord{Count: 1, NextVolume: r.NextVolume}) // Every volume needs a confirmation.
 	c.loss.Store(r.Loss)
+	c.maxOutageReadLease.Store(int64(r.MaxOutageReadLease))
 	if r.VolumeCeiling != 0 {
 		c.backup.Store(&protocol.BackupRecord{VolumeCeiling: r.VolumeCeiling})
 	}

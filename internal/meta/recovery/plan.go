@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -193,6 +194,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 			if incarnation == 0 || position.Incarnation == incarnation {
 				p.cluster.VolumeCeiling = max(p.cluster.VolumeCeiling, position.VolumeCeiling)
 			}
+			p.cluster.MaxOutageReadLease = max(p.cluster.MaxOutageReadLease, time.Duration(position.MaxOutageReadLeaseNanoseconds))
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
 				p.predecessors = append(p.predecessors, position.Incarnation)

@@ -64,6 +64,7 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
 	}
 	log.History().GetNextVolume, log.History().GetVolumeCeiling = state.NextVolumeID, state.GetPublishedCeiling
+	log.History().GetMaxOutageReadLease = state.GetMaxOutageReadLease
 	protocol.AnnounceServer.Handle(environment.RPC, s.recordAnnouncement)
 	protocol.DescribeSource.Handle(environment.RPC, s.describeSource)
 	protocol.ListEvidence.Handle(environment.RPC, func(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
