@@ -10,6 +10,6 @@
 
 **Rejected.** The median alone: two slow clocks of three would expire files early.
 
-**Test.** `TestBoundsWithTwoSilentNodes`, `TestLifetimesStartAtTheLatestBound`.
+**Test.** `TestBoundsWithTwoSilentNodes`, `TestUncertainTimeExtendsAMaintenanceAndRefusesReadTokens`.
 
 **Cost.** One round of calls a second at each metadata node. Not measured.

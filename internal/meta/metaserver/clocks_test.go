@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 func TestIDsExpireByTheClocksOfAMajority(t *testing.T) {
@@ -21,7 +22,7 @@ func TestIDsExpireByTheClocksOfAMajority(t *testing.T) {
 	})
 }
 
-func TestLifetimesStartAtTheLatestBound(t *testing.T) {
+func TestUncertainTimeExtendsAMaintenanceAndRefusesReadTokens(t *testing.T) {
 	c := startTestCluster(t, 3)
 	readKey := collection.GenerateReadKey()
 	call(c, 0, protocol.ConfigureCollection, &protocol.ConfigureCollectionRequest{Name: "private", Creates: true, IsPrivate: true, ReadKey: readKey})
@@ -34,8 +35,9 @@ func TestLifetimesStartAtTheLatestBound(t *testing.T) {
 	c.clockOffsets[1].Store(int64(5 * time.Minute))
 	latest := time.Now().Add(5 * time.Minute)
 
-	_, err := collection.VerifyReadToken(readKey, call(c, 0, protocol.IssueReadToken, request).Token, latest.Add(89*time.Second))
-	require.NoError(t, err)
+	_, err := protocol.IssueReadToken.Call(t.Context(), c.nodes[0].client, request) // No volume server reports its clock.
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+	require.ErrorContains(t, err, "the clocks of the metadata nodes that answer differ")
 	selector := &protocol.ServerSelector{Server: c.servers[0].request.Location.Address}
 	call(c, 0, protocol.SetMaintenance, &protocol.MaintenanceRequest{Selector: selector, DurationSeconds: 90})
 	require.GreaterOrEqual(t, c.nodes[0].state.Server(c.servers[0].Server).MaintenanceEndUnix, latest.Unix()+90)
@@ -45,4 +47,14 @@ func TestLifetimesStartAtTheLatestBound(t *testing.T) {
 		_, err := protocol.IssueReadToken.Call(t.Context(), c.nodes[0].client, request)
 		return err != nil && strings.Contains(err.Error(), "differ by 59m")
 	})
+
+	c.clockOffsets[1].Store(int64(time.Minute))
+	startTime := time.Now().Add(time.Minute)
+	var issued *protocol.IssueReadTokenResponse
+	c.waitUntil("equal clocks issue a token", func() bool {
+		issued, err = protocol.IssueReadToken.Call(t.Context(), c.nodes[0].client, request)
+		return err == nil
+	})
+	_, err = collection.VerifyReadToken(readKey, issued.Token, startTime.Add(89*time.Second))
+	require.NoError(t, err)
 }

@@ -56,9 +56,9 @@ func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.Issu
 	if err != nil {
 		return nil, err
 	}
-	// An issued token cannot be shortened, so a fast clock must not extend it without limit.
-	if spread := now.Latest.Sub(now.Earliest); spread > auth.MaxClockSkew {
-		return nil, rpc.Errorf(rpc.Unavailable, "the clocks of the metadata nodes that answer differ by %v", spread.Round(time.Second))
+	// An issued token cannot be changed, and either bound may give it a wrong lifetime.
+	if !now.IsPrecise() {
+		return nil, rpc.Errorf(rpc.Unavailable, "the clocks of the metadata nodes that answer differ by %v", now.Latest.Sub(now.Earliest).Round(time.Second))
 	}
 	// The expiry is rounded up, so the token is valid for its whole lifetime.
 	expiresAt := now.Latest.Add(time.Duration(request.LifetimeSeconds)*time.Second + time.Second - 1)
