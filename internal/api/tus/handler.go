@@ -129,17 +129,21 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	return e.writeResponse(w)
 }
 
-// ConvertTemporaryError gives the status 423 to a tus HEAD that can succeed later, and returns any other err unchanged.
-// After any other failure of a HEAD, tus-js-client abandons the upload and creates another.
+// ConvertTemporaryError selects the status of a tus request that can succeed later, and returns any other err unchanged.
+// A HEAD gets 423: after any other failure, tus-js-client abandons the upload and creates another.
+// The status 507 promises that an upload is never saved, so only a creation keeps it. No failed one reveals a URL.
 func ConvertTemporaryError(w http.ResponseWriter, r *http.Request, err error) error {
-	if err == nil || getMethod(r) != http.MethodHead || !HasPath(r.URL.Path) {
+	if err == nil || !HasPath(r.URL.Path) {
 		return err
 	}
-	if status := rpc.CodeOf(err).HTTPStatus(); status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
-		return err
+	switch method, code := getMethod(r), rpc.CodeOf(err); {
+	case method == http.MethodHead && (code == rpc.NoSpace || code.HTTPStatus() == http.StatusServiceUnavailable):
+		w.Header().Set("Retry-After", "1")
+		return rpc.Errorf(rpc.Code(http.StatusLocked), "%v", err)
+	case method != http.MethodPost && code == rpc.NoSpace:
+		return rpc.Errorf(rpc.Unavailable, "%v; the upload can be resumed once there is space", err)
 	}
-	w.Header().Set("Retry-After", "1")
-	return rpc.Errorf(rpc.Code(http.StatusLocked), "%v", err)
+	return err
 }
 
 // getMethod returns the method that tusd applies.
