@@ -12,6 +12,15 @@ But the retry got 503 instead of 201 when the third replica was down, or had a t
 
 **Not built.** Overwriting the earlier record in place of the conflict. The replica cannot know that its earlier vote is in no commit under way, so that needs ballots for the attributes, or their digest in the commit, which has [two bits for each file](../per-file-commit.md).
 
+No rule at the replicas alone closes it. Let replica A have the first name, B the second, and C be down. A retry must get 201 from A and B, so one of them must change its name.
+C may have the first name, with a commit for A and C under way, or the second, with one for B and C. A, B and the log are the same in both executions, and in one of them the other name is committed too.
+
+| Design that orders those commits | Why it was not built |
+|---|---|
+| Ballots for the attributes | A replica must replace a synced record in place of confirming it, and a coordinator must learn whether a higher ballot has won before it answers 201. That changes the disk format and every retried or hedged upload |
+| Their digest in the commit | Commits commute, so the log could keep only the least digest, and a name would change after its 201. The first digest needs an ordered commit, which waits for a paused node. Four bytes for each of 4 billion files are also 16 GB at each metadata node |
+| Repair alone, as in the failed attempt | It aligns a copy that the commit did not name, but not two holders that differ |
+
 **Test.** `TestRetryWithAnotherNameLeavesOneNameOnAllReplicas` expects the failure.
 
 ## Times
@@ -31,5 +40,3 @@ Those uploads therefore state no first attempt. No other decision of the cluster
 **Tests.** `TestRetriedUploadHasOneTimeOnAllReplicas`, `TestFirstAttemptIsUsedOnlyIfTheCallerClockIsPlausible`, `TestArchiveFileHasTheTimeOfAVolumeServer`.
 
 **Cost.** About 8 bytes in a request, or 36 over HTTP. The time of a file is as wrong as the clock of its Go client or gateway, within those bounds.
-
-**Left to try,** by a model's review. Ballots for the attributes, or their digest in the commit.
