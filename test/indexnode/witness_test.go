@@ -54,6 +54,8 @@ func TestWritingGatewayDetectsARollbackOfUnarchivedWrites(t *testing.T) {
 		time.Sleep(time.Minute) // The gateway renews its lease.
 		s.requireRefusal(time.Second)
 		require.Contains(t, s.joinProblems(), "a gateway has seen commands")
+		require.Contains(t, s.joinProblems(), "restore the index")
+		require.NotRegexp(t, "metadata|admin recover", s.joinProblems())
 
 		s.restoreNodes(s.getNewestPoint(), s.hosts)
 		s.storage.setFaults(storageFaults{isDown: true}) // The new log stays empty.

@@ -28,7 +28,8 @@ import (
 
 const (
 	retryDelay = 20 * time.Millisecond
-	// maxQueueSize limits the memory of the operations that wait for a batch, in bytes.
+	// maxQueueSize is the memory of the queued operations, in bytes, above which new calls are refused. An admitted
+	// operation always returns to the queue, since its caller holds that memory anyway.
 	maxQueueSize = 32 << 20
 	// requestOverhead approximates the memory of a request beyond its encoded size.
 	requestOverhead = 512

@@ -131,6 +131,7 @@ func (c Config) newLogConfig(server *rpc.Server) replog.Config {
 		Addresses:    c.Addresses,
 		NodeIndex:    c.NodeIndex,
 		Limits:       c.Limits.Log,
+		Service:      replog.Service{Name: "index", RecoveryAdvice: haltAdvice},
 		FS:           c.FS,
 		KeepsHistory: func() bool { return true },
 		RPC:          server,

@@ -29,6 +29,7 @@ const (
 	// maxHistoryCheckInterval bounds the delay between two failed comparisons.
 	maxHistoryCheckInterval = 2 * time.Second
 	restoreAdvice           = `restore the index (docs/name-index.md#restore-the-index)`
+	haltAdvice              = "start it on an empty directory or, if no majority is ready, " + restoreAdvice
 )
 
 // errRolledBack reports that the archive has a command which the node's journal lacks.
@@ -113,7 +114,7 @@ func (r *replica) confirmHistory(ctx context.Context) error {
 		case err == nil:
 			_ = r.log.Confirm()
 		case errors.Is(err, errRolledBack):
-			_ = r.log.Halt(err.Error() + "; " + restoreAdvice)
+			_ = r.log.Halt(err.Error())
 			return nil
 		default:
 			r.historyProblem.Store(&err)

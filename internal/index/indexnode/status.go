@@ -99,9 +99,8 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if r == nil {
 		return *cmp.Or(n.diskProblem.Load(), &errNotRunning)
 	}
-	if r.log.IsHalted() { // The log's own text describes the recovery of the metadata.
-		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway, a volume server or the archive has seen commands that its log lacks; "+
-			"start it on an empty directory or, if no majority is ready, restore the index (docs/name-index.md)")
+	if r.log.IsHalted() {
+		return rpc.Errorf(rpc.Unavailable, "the node has halted, because a peer, a gateway, a volume server or the archive has seen commands that its log lacks; %s", haltAdvice)
 	}
 	if status := r.log.Status(); status.Problem == replog.ProblemNoRecoverySource {
 		return rpc.Errorf(rpc.Unavailable, "this index node's disk is empty, corrupt or outdated, and it reaches no majority to recover from; "+

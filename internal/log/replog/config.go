@@ -28,7 +28,8 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
-	// InitialState and KeepsHistory are as in Config.
+	// Service, InitialState and KeepsHistory are as in Config.
+	Service      Service
 	InitialState Changes
 	KeepsHistory func() bool
 	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
@@ -81,6 +82,7 @@ func (l Limits) withDefaults() Limits {
 func (c NodeConfig) withDefaults() NodeConfig {
 	c.Window = cmp.Or(c.Window, DefaultWindow)
 	c.Limits = c.Limits.withDefaults()
+	c.Service = cmp.Or(c.Service, metadataService)
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

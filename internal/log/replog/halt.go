@@ -13,17 +13,19 @@ import (
 // haltFileName is the file in a generation that keeps the node halted across restarts. It holds the cause.
 const haltFileName = "halted"
 
-// ErrHalted fails every request of a node whose log may be wrong.
-var ErrHalted = rpc.Errorf(rpc.Unavailable, "this metadata node has halted")
+// Service describes the application of a log in the errors of a halt.
+type Service struct{ Name, RecoveryAdvice string }
 
-const recoveryAdvice = "keep all disks as they are, and run smalti admin recover"
+var metadataService = Service{Name: "metadata", RecoveryAdvice: "keep all disks as they are, and run smalti admin recover"}
 
-var errMajorityHalted = fmt.Errorf("%w: a majority of the metadata nodes has halted; %s", ErrUnavailable, recoveryAdvice)
+func (n *Node) newMajorityHaltError() error {
+	return fmt.Errorf("%w: a majority of the %s nodes has halted; %s", ErrUnavailable, n.config.Service.Name, n.config.Service.RecoveryAdvice)
+}
 
 // checkHalt returns why no request can succeed, or nil.
 func (n *Node) checkHalt() error {
 	if n.haltReason == nil && n.isMajorityHalted() {
-		return errMajorityHalted
+		return n.newMajorityHaltError()
 	}
 	return n.haltReason
 }
@@ -44,7 +46,7 @@ func (n *Node) Halt(cause string) {
 }
 
 func (n *Node) setHaltReason(cause string) {
-	n.haltReason = fmt.Errorf("%w: %s; %s", ErrHalted, cause, recoveryAdvice)
+	n.haltReason = rpc.Errorf(rpc.Unavailable, "this %s node has halted: %s; %s", n.config.Service.Name, cause, n.config.Service.RecoveryAdvice)
 	n.config.Logger.Error("halted", "reason", n.haltReason)
 }
 

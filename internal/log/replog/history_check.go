@@ -98,10 +98,10 @@ func (n *Node) finishCheck(check *pendingCheck) (isFinished bool) {
 	case relation == history.Foreign:
 		check.done(ErrForeignHistory)
 	case relation == history.Diverged || check.proofIndex != 0 && check.proofIndex <= n.appliedIndex:
-		n.Halt(fmt.Sprintf("%s has seen commands that this node's log lacks, so metadata disks were restored from a copy or lost synced writes", check.Witness))
+		n.Halt(fmt.Sprintf("%s has seen commands that this node's log lacks, so %s disks were restored from a copy or lost synced writes", check.Witness, n.config.Service.Name))
 		check.done(n.haltReason)
 	case n.isMajorityHalted():
-		check.done(errMajorityHalted)
+		check.done(n.newMajorityHaltError())
 	default:
 		return false
 	}
@@ -169,7 +169,7 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 		return
 	}
 	comparison.isPending = true
-	witness := fmt.Sprintf("metadata node %d", peer)
+	witness := fmt.Sprintf("%s node %d", n.config.Service.Name, peer)
 	n.CheckHistory(HistoryCheck{witness, []*history.Position{message.Position}}, func(err error) {
 		comparison.isPending, comparison.agrees = false, comparison.agrees || err == nil
 		if errors.Is(err, ErrForeignHistory) {

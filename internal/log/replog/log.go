@@ -34,6 +34,8 @@ type Config struct {
 	// was validated. It is fixed at bootstrap. 0 means DefaultWindow.
 	Window uint64
 	Limits Limits
+	// Service is zero for the metadata.
+	Service Service
 	// FS is nil for the operating system's.
 	FS vfs.FS
 	// InitialState, unless nil, is the snapshot that Bootstrap starts the log from. It must be the same on every node.
@@ -65,6 +67,7 @@ func (c Config) newNodeConfig() NodeConfig {
 		Limits:    c.Limits,
 		Logger:    c.Logger,
 
+		Service:       c.Service,
 		InitialState:  c.InitialState,
 		KeepsHistory:  c.KeepsHistory,
 		PaceSnapshots: true,
