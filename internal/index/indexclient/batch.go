@@ -54,9 +54,10 @@ func (c *Client) fillBatch(message *schema.Batch) *batch {
 
 // sendBatch repeats the batch for as long as a caller waits for it, and then completes its requests.
 func (c *Client) sendBatch(ctx context.Context, b *batch) (*schema.Result, error) {
-	command := schema.NewCommand(&schema.Command_Batch{Batch: b.message})
+	attempts := c.newSubmission(ctx, schema.NewCommand(&schema.Command_Batch{Batch: b.message}))
+	defer attempts.cancelAttempts()
 	for startTime := time.Now(); ; {
-		result, err := c.submitCommand(ctx, command)
+		result, err := c.submitCommand(attempts)
 		c.adaptRequestLimit(len(b.requests), time.Since(startTime), err == nil)
 		if err == nil {
 			c.completeRequests(b.requests, result)

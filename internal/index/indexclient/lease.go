@@ -24,25 +24,36 @@ const (
 // lease, which releases all claims. It may be called once.
 func (c *Client) Run(ctx context.Context) {
 	s := sender{Client: c, finishedBatches: make(chan finishedBatch)}
-	for s.leaseID != 0 && ctx.Err() == nil || c.waitForRequest(ctx) {
-		nonce, startTime := rand.Uint64(), time.Now()
-		result, err := c.submitCommand(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: nonce}}))
-		if err != nil {
-			if !rpc.CodeOf(err).IsNodeSpecific() {
-				c.failQueue(err, false)
-			}
-			async.Sleep(ctx, timeouts.Ping)
-			continue
-		}
-		s.leaseID, s.nonce, s.leaseDurationMs, s.renewalTime = result.LeaseId, nonce, result.LeaseDurationMs, startTime
-		s.incarnation = c.getIncarnation()
+	for s.openLease(ctx) {
 		s.serveLease(ctx)
 	}
 	c.failQueue(errStopped, true)
 	if s.leaseID != 0 {
 		closure := &schema.Command_CloseLease{CloseLease: &schema.CloseLease{LeaseId: s.leaseID, Nonce: s.nonce}}
-		_, _ = c.submitCommand(context.WithoutCancel(ctx), schema.NewCommand(closure)) // If this fails, the lease expires.
+		attempts := c.newSubmission(context.WithoutCancel(ctx), schema.NewCommand(closure))
+		defer attempts.cancelAttempts()
+		_, _ = c.submitCommand(attempts) // If this fails, the lease expires.
 	}
+}
+
+// openLease returns false if ctx ends first.
+func (s *sender) openLease(ctx context.Context) (isOpen bool) {
+	nonce := rand.Uint64()
+	attempts := s.newSubmission(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: nonce}}))
+	defer attempts.cancelAttempts()
+	for s.leaseID != 0 && ctx.Err() == nil || s.waitForRequest(ctx) {
+		result, err := s.submitCommand(attempts)
+		if err == nil {
+			s.leaseID, s.nonce, s.leaseDurationMs, s.renewalTime = result.LeaseId, nonce, result.LeaseDurationMs, attempts.resultStartTime
+			s.incarnation = s.getIncarnation()
+			return true
+		}
+		if !rpc.CodeOf(err).IsNodeSpecific() {
+			s.failQueue(err, false)
+		}
+		async.Sleep(ctx, timeouts.Ping)
+	}
+	return false
 }
 
 // waitForRequest returns true once a caller waits for an operation, and false if ctx ends first.
@@ -71,10 +82,9 @@ func (c *Client) failQueue(err error, isStopped bool) {
 }
 
 // submitCommand makes one attempt, and converts a status other than OK to an error.
-func (c *Client) submitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Promised)
-	defer cancel()
-	result, err := c.transport.SubmitCommand(ctx, command)
+func (c *Client) submitCommand(attempts *submission) (*schema.Result, error) {
+	command := attempts.command
+	result, err := attempts.runAttempt()
 	switch operationCount := len(command.GetBatch().GetOperations()); {
 	case err != nil:
 	case result.Status == schema.Status_LEASE_EXPIRED:

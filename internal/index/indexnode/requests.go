@@ -16,8 +16,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// requestOverheadBytes is charged to each request for its goroutine.
-const requestOverheadBytes = 8 << 10
+const (
+	// requestOverheadBytes is charged to each request for its goroutine.
+	requestOverheadBytes = 8 << 10
+	// slowSyncTimeout bounds a wait for slow disks: for the sync in progress, and for the next one.
+	slowSyncTimeout = 2 * timeouts.Promised
+)
 
 var (
 	errNotRunning = rpc.Errorf(rpc.Unavailable, "this index node is starting, or copying a peer's checkpoint")
@@ -130,6 +134,20 @@ func isAdministrative(operation *schema.Operation) bool {
 	return false
 }
 
+// chooseCommitTimeout lets a node without a majority refuse in time. Any other may have to wait for the slowest disk of that majority.
+func (r *replica) chooseCommitTimeout() time.Duration {
+	members, reachableCount := r.log.Status().Members, 0
+	for _, member := range members {
+		if member.Reachable || member.Index == r.node.config.NodeIndex {
+			reachableCount++
+		}
+	}
+	if reachableCount > len(members)/2 {
+		return slowSyncTimeout
+	}
+	return timeouts.Request
+}
+
 // commitCommand proposes command, and waits for its result.
 func (r *replica) commitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
 	encoded, err := command.MarshalVT()
@@ -143,12 +161,15 @@ func (r *replica) commitCommand(ctx context.Context, command *schema.Command) (*
 	if r.progress.isLagging(time.Now()) {
 		return nil, errLagging
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	timeout := r.chooseCommitTimeout()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	proposed, err := r.log.Propose(ctx, replog.Proposal{Command: encoded})
+	proposed, err := r.log.Propose(ctx, replog.Proposal{Command: encoded, Timeout: timeout})
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
 	delivered := proposed.Value.(*delivery)
 	if err := r.progress.waitUntilApplied(ctx, delivered.sequence); err != nil {
 		return nil, err

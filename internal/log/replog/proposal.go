@@ -3,13 +3,14 @@ package replog
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/log/consensus"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// RequestTimeout bounds every proposal and read round, so that a node without a majority can
+// RequestTimeout bounds proposals and read rounds, so that a node without a majority can
 // answer its own callers within a second.
 const RequestTimeout = timeouts.Request
 
@@ -50,6 +51,8 @@ type Proposal struct {
 	// AwaitFinality delays the acknowledgment until slot+window is applied. By then every command
 	// that was validated before this one took effect is applied too.
 	AwaitFinality bool
+	// Timeout, unless 0, replaces RequestTimeout.
+	Timeout time.Duration
 	// Validate, if set, runs on the log's goroutine just before the command gets a slot, and again
 	// if it loses that slot. The slot is at most one window above the applied index that Validate
 	// saw. An error fails the proposal with that error. Validate must not block.

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -89,7 +90,7 @@ func (n *Node) Propose(proposal Proposal, done func(Result, error)) {
 		n.counters.Rejections++
 		done(Result{}, ErrOverloaded)
 	default:
-		queue.requests = append(queue.requests, request{proposal, done, n.now + RequestTimeout})
+		queue.requests = append(queue.requests, request{proposal, done, n.now + cmp.Or(proposal.Timeout, RequestTimeout)})
 		queue.bytes += len(proposal.Command)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -35,6 +36,8 @@ type IndexNode struct {
 
 // fetchIndexNodes asks the other metadata nodes for the addresses if this one has none, as the gateways do.
 func (s *service) fetchIndexNodes(ctx context.Context, members []replog.MemberStatus) []IndexNode {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Promised)
+	defer cancel()
 	addresses := s.indexAddresses
 	if len(addresses) == 0 {
 		var memberAddresses []string
@@ -54,7 +57,8 @@ func (s *service) fetchIndexNodes(ctx context.Context, members []replog.MemberSt
 }
 
 func (s *service) fetchIndexNode(ctx context.Context, address string) IndexNode {
-	status, err := indexrpc.GetStatus.Call(ctx, s.environment.Peers.Client(address), &indexrpc.StatusRequest{ReadinessTimeoutMs: readinessTimeout.Milliseconds()})
+	// A shorter timeout than that of a query would report an index that serves as not ready.
+	status, err := indexrpc.GetStatus.Call(ctx, s.environment.Peers.Client(address), &indexrpc.StatusRequest{ReadinessTimeoutMs: timeouts.Request.Milliseconds()})
 	if err != nil {
 		return IndexNode{Address: address, State: "unreachable", Cause: err.Error()}
 	}

@@ -116,7 +116,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 			}
 		})
 	}
-	group.Go(func() { overview.Index = s.fetchIndexNodes(ctx, status.Members) })
+	group.Go(func() { overview.Index = s.fetchIndexNodes(r.Context(), status.Members) })
 	wasReachabilityKnown := s.WaitForReachability(r.Context())
 	probeCtx, cancelProbe := context.WithTimeout(r.Context(), probeTimeout)
 	defer cancelProbe()
