@@ -16,3 +16,4 @@ So a node that reaches a majority allows a commit 2 s, and a gateway accepts an 
 **Tests.** `TestWritesContinueWhileCommitsAreSlow`, `TestWritesContinueWhileSyncsTakeHalfASecond`, `TestIndexNodeThatAnswersQueriesInTimeIsReady`.
 
 **Cost.** While commits are slow, a node has up to 16 reports in flight, and can take 2.7 s to refuse a write. With fsyncs of 300 ms, the first write after an idle time took up to 1.8 s in simulated time, and 3.9 s if it opened a lease.
+On real processes with fsyncs of 500 ms, a PUT takes 3.5 s, and 3 of 10 statuses still reported no ready node. With 300 ms, none did.

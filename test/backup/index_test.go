@@ -138,13 +138,13 @@ func TestIndexIsSavedWithoutItsArchive(t *testing.T) {
 	s := startSite(t, cluster.Options{HasIndex: true})
 	bucket := s.connectToS3(s)
 	bucket.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
-	cluster.Kill(s.VolumeServers...)
 	// The metadata of these empty objects takes two pages.
 	var expected []string
 	for index := range 700 {
 		expected = append(expected, fmt.Sprintf("%03d", index))
 		bucket.requireStatus(http.StatusOK, http.MethodPut, "/photos/"+expected[index], nil, "X-Amz-Meta-Text", strings.Repeat("a", 1900))
 	}
+	cluster.Kill(s.VolumeServers...)
 	objects := targettest.NewMemory(nil)
 	require.Greater(t, len(requireBackup(t, s.newBackupConfig(objects)).Index.Files), 1)
 	source := requireVerified(t, objects)

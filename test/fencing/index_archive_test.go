@@ -3,12 +3,18 @@ package fencing
 import (
 	"bytes"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -73,14 +79,86 @@ func TestIndexPositionOutlastsAPowerLossAndARebuild(t *testing.T) {
 			return stored.Position.GetLength()
 		}
 		require.EqualValues(c.t, 100, exchangePosition(&protocol.IndexPositionOffer{Position: &history.Position{Incarnation: 1, Era: 1, Length: 100}}))
-		time.Sleep(2 * time.Second)
 		restored := &history.Position{Incarnation: 2, Era: 2, Length: 5}
 		require.EqualValues(c.t, 100, exchangePosition(&protocol.IndexPositionOffer{Position: restored}), "the caller has not read the earlier era")
 		require.EqualValues(c.t, 5, exchangePosition(&protocol.IndexPositionOffer{Position: restored, ReplacedEra: 1}))
-		time.Sleep(300 * time.Millisecond)
 		c.restartAll(c.powerOffAll())
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()
 		require.EqualValues(c.t, 5, exchangePosition(new(protocol.IndexPositionOffer)))
+	})
+}
+
+func TestIndexPositionIsSyncedBesideAHungDisk(t *testing.T) {
+	simulate(t, 1, []int{2, 1, 1}, func(c *cluster, servers []*server) {
+		var syncCount atomic.Int64
+		var isHung [2]atomic.Bool
+		for index, device := range servers[0].mounts.ListDisks() {
+			device.SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationSync && strings.HasSuffix(path, "index-history") {
+					syncCount.Add(1)
+					for time.Sleep(20 * time.Millisecond); isHung[index].Load(); {
+						time.Sleep(20 * time.Millisecond)
+					}
+				}
+				return nil
+			})
+		}
+		var length atomic.Uint64
+		offerPosition := func() error {
+			offer := &protocol.IndexPositionOffer{Position: &history.Position{Incarnation: 1, Era: 1, Length: length.Add(1)}}
+			_, err := protocol.ExchangeIndexPosition.Call(c.t.Context(), c.peers.Client(servers[0].address), offer)
+			return err
+		}
+		var offers errgroup.Group
+		for range 50 {
+			offers.Go(offerPosition)
+		}
+		require.NoError(c.t, offers.Wait())
+		require.LessOrEqual(c.t, syncCount.Load(), int64(5), "concurrent offers share their syncs")
+
+		for index := range isHung {
+			isHung[index].Store(true)
+			startTime := time.Now()
+			err := offerPosition()
+			isHung[index].Store(false)
+			require.NoError(c.t, err)
+			require.Less(c.t, time.Since(startTime), timeouts.Promised/2)
+		}
+		isHung[0].Store(true)
+		isHung[1].Store(true)
+		err := offerPosition()
+		isHung[0].Store(false)
+		isHung[1].Store(false)
+		require.ErrorContains(c.t, err, "no disk has synced")
+	})
+}
+
+func (c *cluster) listIndexWitnesses() []string {
+	listed, err := protocol.ListIndexWitnesses.Call(c.t.Context(), c.peers.Client(c.metadataAddresses[0]), new(protocol.Empty))
+	require.NoError(c.t, err)
+	return replicaset.Witnesses(listed.DomainsByAddress).ListAddresses()
+}
+
+func TestSilentServerWitnessesTheIndexUntilAnOperatorGivesItUp(t *testing.T) {
+	simulate(t, 1, []int{1, 1, 1, 1, 1}, func(c *cluster, servers []*server) {
+		all := c.listIndexWitnesses()
+		require.Len(c.t, all, len(servers))
+		c.powerOff(servers[3])
+		c.powerOff(servers[4])
+		time.Sleep(10 * time.Second)
+		require.Equal(c.t, all, c.listIndexWitnesses())
+
+		_, err := protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: servers[4].address})
+		require.NoError(c.t, err)
+		require.Equal(c.t, all[:4], c.listIndexWitnesses())
+		c.declareLoss()
+		require.Equal(c.t, all[:3], c.listIndexWitnesses())
+	})
+}
+
+func TestIndexHasNoWitnessesBeforeClusterVersion5(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, newCluster3Bootstrap(t), func(c *cluster, _ []*server) {
+		require.Empty(c.t, c.listIndexWitnesses())
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -13,10 +14,11 @@ func TestRollbackOfUnarchivedWritesIsDetected(t *testing.T) {
 	runArchivedSimulation(t, func(t *testing.T, s *archivedSimulation) {
 		witnesses := s.addWitnesses()
 		bucketID, copies := s.stopArchive()
-		witnesses.isDown.Store(true) // No position arrives between the copies and the restart.
+		witnesses.setSilentServers(2, 3, 4, 5)
 		s.putObject(bucketID, "photo")
+		witnesses.setSilentServers(0) // The other server with the position returns with an empty disk.
+		witnesses.registers[1] = history.PositionRegister{}
 		s.restartOnDisks(copies)
-		witnesses.isDown.Store(false)
 		s.storage.setFaults(storageFaults{})
 		time.Sleep(20 * time.Second)
 		isServing := s.hosts[0].node.CheckReady(t.Context()) == nil

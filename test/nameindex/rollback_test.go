@@ -3,6 +3,7 @@ package nameindex
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,23 @@ func TestVolumeServersDetectARollbackThatTheArchiveMisses(t *testing.T) {
 	cluster.Launch(c.IndexNodes...)
 	waitForProblem(t, c, c.MetadataNodes[0], "has halted")
 	require.False(t, slices.ContainsFunc(c.IndexNodes, (*cluster.Node).IsReady), "no node serves the revoked key")
+}
+
+func TestRestartedIndexWaitsForTwoStoppedVolumeServers(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3, HasIndex: true, ExtraArguments: []string{"--garbage-delay=1s", "--gateways=0"}})
+	a := newApplication(t, c, "")
+	a.createBucket()
+	a.waitUntilArchived(c)
+	absent := []*cluster.Node{c.AddVolumeServer(), c.AddVolumeServer()} // They have no file of the archive.
+	cluster.Restart(absent...)
+	cluster.Kill(absent...)
+	time.Sleep(3 * time.Second) // The index learns of the new witnesses.
+	a.putObject("photo", "content")
+
+	cluster.Kill(c.IndexNodes...)
+	cluster.Launch(c.IndexNodes...)
+	waitForProblem(t, c, c.MetadataNodes[0], "may know its last writes")
+	c.RunCommand("admin", "drain", absent[0].Address, "--no-wait")
+	require.Equal(t, "content", a.getObject("photo"))
 }

@@ -2,5 +2,10 @@ package protocol
 
 import "github.com/mosaic-lens/smalti/internal/net/rpc"
 
-// ExchangeIndexPosition is a procedure of a volume server, from release 0.4.1 on. It replies before the position is on a disk.
-var ExchangeIndexPosition = rpc.Declare[IndexPositionOffer, IndexPosition](693, "ExchangeIndexPosition", rpc.RoleNode)
+var (
+	// ExchangeIndexPosition is a procedure of a volume server, from release 0.4.1 on. An offer needs cluster version 5.
+	// If the reply has the era of the offer, a disk has synced its position.
+	ExchangeIndexPosition = rpc.Declare[IndexPositionOffer, IndexPosition](693, "ExchangeIndexPosition", rpc.RoleNode)
+	// ListIndexWitnesses is a linearizable read at a metadata node, from release 0.4.1 on.
+	ListIndexWitnesses = rpc.Declare[Empty, IndexWitnesses](698, "ListIndexWitnesses", rpc.RoleNode)
+)

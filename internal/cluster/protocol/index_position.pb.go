@@ -122,6 +122,51 @@ func (x *IndexPosition) GetPosition() *history.Position {
 	return nil
 }
 
+// IndexWitnesses is a replicaset.Witnesses. It is empty before cluster version 5.
+type IndexWitnesses struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DomainsByAddress map[string]uint32      `protobuf:"bytes,1,rep,name=domains_by_address,json=domainsByAddress,proto3" json:"domains_by_address,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *IndexWitnesses) Reset() {
+	*x = IndexWitnesses{}
+	mi := &file_internal_cluster_protocol_index_position_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexWitnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexWitnesses) ProtoMessage() {}
+
+func (x *IndexWitnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_index_position_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexWitnesses.ProtoReflect.Descriptor instead.
+func (*IndexWitnesses) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_index_position_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IndexWitnesses) GetDomainsByAddress() map[string]uint32 {
+	if x != nil {
+		return x.DomainsByAddress
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_index_position_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_index_position_proto_rawDesc = "" +
@@ -131,7 +176,12 @@ const file_internal_cluster_protocol_index_position_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\freplaced_era\x18\x02 \x01(\x06R\vreplacedEra\"E\n" +
 	"\rIndexPosition\x124\n" +
-	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bpositionB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\"\xba\x01\n" +
+	"\x0eIndexWitnesses\x12c\n" +
+	"\x12domains_by_address\x18\x01 \x03(\v25.smalti.protocol.IndexWitnesses.DomainsByAddressEntryR\x10domainsByAddress\x1aC\n" +
+	"\x15DomainsByAddressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_index_position_proto_rawDescOnce sync.Once
@@ -145,20 +195,23 @@ func file_internal_cluster_protocol_index_position_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_index_position_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_index_position_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_cluster_protocol_index_position_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_cluster_protocol_index_position_proto_goTypes = []any{
 	(*IndexPositionOffer)(nil), // 0: smalti.protocol.IndexPositionOffer
 	(*IndexPosition)(nil),      // 1: smalti.protocol.IndexPosition
-	(*history.Position)(nil),   // 2: smalti.history.Position
+	(*IndexWitnesses)(nil),     // 2: smalti.protocol.IndexWitnesses
+	nil,                        // 3: smalti.protocol.IndexWitnesses.DomainsByAddressEntry
+	(*history.Position)(nil),   // 4: smalti.history.Position
 }
 var file_internal_cluster_protocol_index_position_proto_depIdxs = []int32{
-	2, // 0: smalti.protocol.IndexPositionOffer.position:type_name -> smalti.history.Position
-	2, // 1: smalti.protocol.IndexPosition.position:type_name -> smalti.history.Position
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: smalti.protocol.IndexPositionOffer.position:type_name -> smalti.history.Position
+	4, // 1: smalti.protocol.IndexPosition.position:type_name -> smalti.history.Position
+	3, // 2: smalti.protocol.IndexWitnesses.domains_by_address:type_name -> smalti.protocol.IndexWitnesses.DomainsByAddressEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_index_position_proto_init() }
@@ -172,7 +225,7 @@ func file_internal_cluster_protocol_index_position_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_index_position_proto_rawDesc), len(file_internal_cluster_protocol_index_position_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,14 @@ func (l Level) String() string {
 // DomainNames has the name of a server's domain at each level, or "".
 type DomainNames [ServerLevel]string
 
+// NewDomainNames qualifies rack with zone, since two zones may use one name.
+func NewDomainNames(zone, rack, host string) DomainNames {
+	if zone != "" && rack != "" {
+		rack = zone + "/" + rack
+	}
+	return DomainNames{ZoneLevel: zone, RackLevel: rack, HostLevel: host}
+}
+
 // Domains are the failure domains of one server.
 type Domains struct {
 	// Numbers are nonzero. Two servers of a Topology share a domain if their numbers at its level are equal.

@@ -39,7 +39,7 @@ const (
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
 
-// Catalog is safe for concurrent use. Only Open and the methods that take fileMutex wait for the disk.
+// Catalog is safe for concurrent use. Only Open and the methods that take fileMutex or indexPositionMutex wait for the disk.
 type Catalog struct {
 	mutex    sync.Mutex
 	entries  map[uint32]*Entry // By volume.
@@ -54,12 +54,14 @@ type Catalog struct {
 
 	marks markSet
 
+	// indexPositionMutex keeps the frequent syncs of indexPositionFile and those of the other files from waiting for each other.
+	indexPositionMutex sync.Mutex
+	indexPositionFile  positionFile
+
 	// fileMutex is taken before mutex.
 	fileMutex    sync.Mutex
 	positionFile positionFile
 	volumesFile  file
-	// indexPositionFile is read by LoadIndexPositions.
-	indexPositionFile positionFile
 	// fileSize and the counts describe the intact frames of volumesFile.
 	fileSize       int64
 	fileEntryCount int

@@ -1,28 +1,20 @@
 package catalog
 
-import (
-	"time"
+import "github.com/mosaic-lens/smalti/internal/log/history"
 
-	"github.com/mosaic-lens/smalti/internal/log/history"
-)
+// indexPositionFileName has the layout of positionFileName, and a value of history.PositionRegister.
+const indexPositionFileName = "index-history"
 
-const (
-	// indexPositionFileName has the layout of positionFileName, and a value of history.PositionRegister.
-	indexPositionFileName = "index-history"
-	// indexPositionSyncInterval bounds how far the stored position of the name index lags after a power loss.
-	indexPositionSyncInterval = time.Second
-)
-
-// LoadIndexPositions returns the intact values of StoreIndexPosition. It must precede the first call of that.
+// LoadIndexPositions returns the intact values of SyncIndexPosition. It must precede the first call of that.
 func (c *Catalog) LoadIndexPositions() ([]*history.Position, error) {
-	c.fileMutex.Lock()
-	defer c.fileMutex.Unlock()
+	c.indexPositionMutex.Lock()
+	defer c.indexPositionMutex.Unlock()
 	return c.indexPositionFile.load()
 }
 
-// StoreIndexPosition is StorePosition for the log of the name index. It needs cluster version 5.
-func (c *Catalog) StoreIndexPosition(position *history.Position) error {
-	c.fileMutex.Lock()
-	defer c.fileMutex.Unlock()
-	return c.indexPositionFile.store(position, time.Since(c.indexPositionFile.syncTime) >= indexPositionSyncInterval)
+// SyncIndexPosition is SyncPosition for the log of the name index. It needs cluster version 5.
+func (c *Catalog) SyncIndexPosition(position *history.Position) error {
+	c.indexPositionMutex.Lock()
+	defer c.indexPositionMutex.Unlock()
+	return c.indexPositionFile.store(position, true)
 }

@@ -124,7 +124,7 @@ func (r *replica) confirmHistory(ctx context.Context) error {
 	return nil
 }
 
-// checkHistory returns nil if the log of the majority has every archived command, and the position of every witness that answers.
+// checkHistory returns nil if the log of the majority has every archived command, and every position that a quorum of the witnesses has synced.
 func (r *replica) checkHistory(ctx context.Context) error {
 	if r.node.config.Archive == nil {
 		return nil

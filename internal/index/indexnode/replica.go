@@ -44,8 +44,7 @@ type replica struct {
 	auditMutex    sync.Mutex
 	// historyProblem is why the last comparison with the archive failed, or nil.
 	historyProblem atomic.Pointer[error]
-	// pendingPositions wakes the publisher of each group of witnesses.
-	pendingPositions [witnessCount]async.Signal
+	publisher      positionPublisher
 }
 
 // isFirstBootstrap is false after a restore or an empty start, which leave a waiver.
@@ -74,10 +73,8 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 		readBytes:   semaphore.NewWeighted(n.config.Limits.RequestBytes),
 		transfers:   make([]transfer, len(n.config.Addresses)+maxExportCount),
 	}
-	for index := range r.pendingPositions {
-		r.pendingPositions[index] = async.NewSignal()
-	}
 	group, ctx := errgroup.WithContext(ctx)
+	r.startPublisher(ctx)
 	group.Go(func() error { return r.runApplier(ctx) })
 	group.Go(func() error { return r.expireCheckpoints(ctx) })
 	group.Go(func() (err error) {
@@ -108,9 +105,7 @@ func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
 			group.Go(func() error { return r.runArchiver(ctx) })
 		}
 		if n.config.Witnesses != nil {
-			for index := range r.pendingPositions {
-				group.Go(func() error { return r.publishPositions(ctx, index) })
-			}
+			group.Go(func() error { return r.refreshWitnessesPeriodically(ctx) })
 		}
 		if n.config.Files != nil {
 			group.Go(func() error { return r.repeatMaintenance(ctx, r.collectGarbage) })

@@ -114,15 +114,14 @@ func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*
 		}
 	}
 	result, err := r.commitCommand(commitCtx, command)
-	if err == nil {
-		result.Position = r.log.History().GetPosition()
+	if err == nil && slices.ContainsFunc(command.GetBatch().GetOperations(), needsWitnesses) {
+		err = r.waitForWitnesses(commitCtx)
 	}
-	if err == nil && len(command.GetBatch().GetOperations()) > 0 {
-		for _, pending := range r.pendingPositions {
-			pending.Notify()
-		}
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	result.Position = r.log.History().GetPosition()
+	return result, nil
 }
 
 func isAdministrative(operation *schema.Operation) bool {

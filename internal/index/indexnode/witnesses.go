@@ -4,129 +4,220 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// After each write, and without delaying its reply, a node sends the log's position to witnessCount volume servers.
-// Unlike a file of the archive, that position is overwritten in place, needs no commit, and outlasts a rebuild of the metadata.
+// A node answers a write once a quorum of replicaset.Witnesses has synced the log's position. Unlike a file of
+// the archive, that position is overwritten in place, needs no commit, and outlasts a rebuild of the metadata.
 
 const (
-	witnessCount = 3
-	// minPublishInterval bounds the calls of one node to one witness.
-	minPublishInterval = 50 * time.Millisecond
-	// publishRetryInterval follows the failure of every witness of a group.
-	publishRetryInterval = time.Second
-	// witnessListLifetime is the time after which a node lists the witnesses again, and returns to the one that all nodes prefer.
-	witnessListLifetime = time.Minute
+	// maxPublicationCount bounds the positions that a node sends at once. The writes that commit meanwhile share the next one.
+	maxPublicationCount = 4
+	// witnessHedgeDelay is the time after which a position goes to all witnesses.
+	witnessHedgeDelay = timeouts.Ping
+	// witnessListInterval is how soon a node follows a change of the witnesses.
+	witnessListInterval = 2 * time.Second
 	witnessDescription  = "a volume server"
 )
 
 // Witnesses are the volume servers, each of which has a history.PositionRegister.
 type Witnesses interface {
-	// ListAddresses returns the same order to all nodes.
+	// ListAddresses returns all volume servers.
 	ListAddresses(context.Context) ([]string, error)
-	// ExchangePosition calls history.PositionRegister.Exchange at address.
+	// ListWitnesses returns the servers that count for a quorum. Its result is current.
+	ListWitnesses(context.Context) (replicaset.Witnesses, error)
+	// ExchangePosition calls history.PositionRegister.Exchange at address. A result in the era of offered is durable.
 	ExchangePosition(ctx context.Context, address string, offered *history.Position, replacedEra uint64) (*history.Position, error)
 }
 
-// compareWithWitnesses halts the node, and fails, if the log lacks the position of a witness. It does not require
-// an answer: any witness may be lost, and one that returns presents its position at the next write.
-func (r *replica) compareWithWitnesses(ctx context.Context) error {
-	witnesses := r.node.config.Witnesses
-	if witnesses == nil {
-		return nil
-	}
-	callCtx, cancel := context.WithTimeout(ctx, timeouts.Request)
+// positionPublisher is the state of waitForWitnesses.
+type positionPublisher struct {
+	// rounds has the callbacks of the writes that wait.
+	rounds async.Coalescer[[]func(struct{}, error)]
+	// witnesses is nil until the first listing. It stays in use while the metadata is unavailable.
+	witnesses atomic.Pointer[replicaset.Witnesses]
+	// lastQuorum has the addresses that were the first to sync the last position. It is nil before that.
+	lastQuorum atomic.Pointer[[]string]
+}
+
+func (r *replica) refreshWitnesses(ctx context.Context) (replicaset.Witnesses, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	addresses, err := witnesses.ListAddresses(callCtx)
+	witnesses, err := r.node.config.Witnesses.ListWitnesses(ctx)
 	if err != nil {
-		return fmt.Errorf("list the volume servers: %w", err)
+		return nil, rpc.Errorf(rpc.Unavailable, "list the volume servers that witness the index: %v", err)
 	}
-	callCtx, cancel = context.WithTimeout(ctx, timeouts.Request)
-	defer cancel()
-	positions := make([]*history.Position, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { positions[index], _ = witnesses.ExchangePosition(callCtx, address, nil, 0) })
-	}
-	calls.Wait()
-	for _, position := range positions {
-		if err := r.checkWitnessedPosition(ctx, witnessDescription, position); err != nil {
-			return err
-		}
+	r.publisher.witnesses.Store(&witnesses)
+	return witnesses, nil
+}
+
+func (r *replica) refreshWitnessesPeriodically(ctx context.Context) error {
+	for isRunning := true; isRunning; isRunning = async.SleepUntilTick(ctx, witnessListInterval) {
+		_, _ = r.refreshWitnesses(ctx) // A write that lacks a list repeats this, and reports the error.
 	}
 	return nil
 }
 
-// positionPublisher keeps one witness current. It uses only the addresses whose index is group modulo witnessCount,
-// so no two publishers of a node share a witness, and a silent witness delays only one of them.
-type positionPublisher struct {
-	replica *replica
-	group   int
-	// candidates starts with the witness in use. The others have not failed since listTime.
-	candidates []string
-	listTime   time.Time
-}
-
-// publishPositions sends the log's position to a witness of group after each notification of r.pendingPositions[group].
-func (r *replica) publishPositions(ctx context.Context, group int) error {
-	p := &positionPublisher{replica: r, group: group}
-	for {
-		select {
-		case <-r.pendingPositions[group]:
-		case <-ctx.Done():
-			return nil
-		}
-		delay := minPublishInterval
-		if err := p.publishPosition(ctx); err != nil {
-			if r.pendingPositions[group].Notify(); len(p.candidates) == 0 {
-				delay = publishRetryInterval
-			}
-		}
-		async.Sleep(ctx, delay)
+// compareWithWitnesses halts the node, and fails, if the log lacks the position of a volume server. It also
+// fails while the silent witnesses can be the only ones with a position.
+func (r *replica) compareWithWitnesses(ctx context.Context) error {
+	servers := r.node.config.Witnesses
+	if servers == nil || r.log.History().GetPosition() == nil { // No position is that of a new or restored index.
+		return nil
 	}
-}
-
-func (p *positionPublisher) publishPosition(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
-	defer cancel()
-	if len(p.candidates) == 0 || time.Since(p.listTime) > witnessListLifetime {
-		if err := p.listCandidates(ctx); len(p.candidates) == 0 {
-			return err
-		}
-	}
-	err := p.offerPosition(ctx, p.candidates[0])
-	if err != nil {
-		p.candidates = p.candidates[1:]
-	}
-	return err
-}
-
-// listCandidates keeps the earlier candidates if it fails. Each group starts in another part of the
-// list, since servers that registered together often share a rack.
-func (p *positionPublisher) listCandidates(ctx context.Context) error {
-	p.listTime = time.Now()
-	addresses, err := p.replica.node.config.Witnesses.ListAddresses(ctx)
+	witnesses, err := r.refreshWitnesses(ctx)
 	if err != nil {
 		return err
 	}
-	p.candidates = nil
-	for offset := range addresses {
-		if index := (p.group*len(addresses)/witnessCount + offset) % len(addresses); index%witnessCount == p.group {
-			p.candidates = append(p.candidates, addresses[index])
+	callCtx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	addresses, err := servers.ListAddresses(callCtx) // These include the former witnesses.
+	if err != nil {
+		return fmt.Errorf("list the volume servers: %w", err)
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, witnesses.ListAddresses()))))
+	callCtx, cancel = context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	positions, failures := make([]*history.Position, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { positions[index], failures[index] = servers.ExchangePosition(callCtx, address, nil, 0) })
+	}
+	calls.Wait()
+	var silentAddresses []string
+	for index, address := range addresses {
+		if err := r.checkWitnessedPosition(ctx, witnessDescription, positions[index]); err != nil {
+			return err
+		}
+		if _, isWitness := witnesses[address]; isWitness && failures[index] != nil {
+			silentAddresses = append(silentAddresses, address)
 		}
 	}
+	if witnesses.MayHideWrite(silentAddresses) {
+		return fmt.Errorf(`only the volume servers %s may know its last writes, and they do not answer; `+
+			`start them or, if they are lost, run "smalti admin drain SERVER --no-wait"`, strings.Join(silentAddresses, " "))
+	}
+	return nil
+}
+
+// needsWitnesses is false for the operations that matter only while their sender runs, which witnesses the log itself.
+func needsWitnesses(operation *schema.Operation) bool {
+	switch operation.GetKind().(type) {
+	case *schema.Operation_ClaimFiles, *schema.Operation_ReleaseFiles,
+		*schema.Operation_AcquireHold, *schema.Operation_RenewHold, *schema.Operation_ReleaseHold:
+		return false
+	}
+	return true
+}
+
+// waitForWitnesses returns nil once a quorum of the witnesses has synced a position that includes all applied commands.
+func (r *replica) waitForWitnesses(ctx context.Context) error {
+	if r.node.config.Witnesses == nil {
+		return nil
+	}
+	_, err := async.Await(ctx, func(done func(struct{}, error)) {
+		r.publisher.rounds.Join(func(waiters *[]func(struct{}, error)) { *waiters = append(*waiters, done) })
+	})
+	return err
+}
+
+// startPublisher must precede waitForWitnesses, which fails once ctx has ended.
+func (r *replica) startPublisher(ctx context.Context) {
+	r.publisher.rounds.MaxInFlight = maxPublicationCount
+	r.publisher.rounds.Process = func(waiters *[]func(struct{}, error)) {
+		err := r.publishPosition(ctx)
+		for _, done := range *waiters {
+			done(struct{}{}, err)
+		}
+	}
+}
+
+// orderWitnesses returns the witnesses to call at once, which are in different domains, and the others.
+func (p *positionPublisher) orderWitnesses(witnesses replicaset.Witnesses) (initial, remaining []string) {
+	addresses := witnesses.ListAddresses()
+	if last := p.lastQuorum.Load(); last != nil {
+		addresses = slices.Concat(*last, addresses)
+	}
+	for _, address := range addresses {
+		domain, isWitness := witnesses[address]
+		switch {
+		case !isWitness || slices.Contains(initial, address) || slices.Contains(remaining, address):
+		case len(initial) < replicaset.WitnessDomainCount && !slices.ContainsFunc(initial, func(other string) bool { return witnesses[other] == domain }):
+			initial = append(initial, address)
+		default:
+			remaining = append(remaining, address)
+		}
+	}
+	return initial, remaining
+}
+
+func (r *replica) getWitnesses(ctx context.Context) (replicaset.Witnesses, error) {
+	if listed := r.publisher.witnesses.Load(); listed != nil {
+		return *listed, nil
+	}
+	return r.refreshWitnesses(ctx)
+}
+
+func (r *replica) publishPosition(ctx context.Context) error {
+	witnesses, err := r.getWitnesses(ctx)
+	if err != nil || witnesses.GetQuorum() == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, slowSyncTimeout)
+	defer cancel()
+	type outcome struct {
+		address string
+		err     error
+	}
+	outcomes := make(chan outcome, len(witnesses))
+	var synced, unfailed, failures []string
+	startOffers := func(addresses []string) {
+		for _, address := range addresses {
+			unfailed = append(unfailed, address)
+			go func() { outcomes <- outcome{address, r.offerPosition(ctx, address)} }()
+		}
+	}
+	initial, remaining := r.publisher.orderWitnesses(witnesses)
+	startOffers(initial)
+	for hedge := time.After(witnessHedgeDelay); !witnesses.HasQuorum(synced); {
+		isHedgeDue := false
+		select {
+		case <-hedge:
+			isHedgeDue = true
+		case result := <-outcomes: // Each offer ends with ctx.
+			if result.err == nil {
+				synced = append(synced, result.address)
+				break
+			}
+			unfailed = slices.DeleteFunc(unfailed, func(address string) bool { return address == result.address })
+			failures = append(failures, fmt.Sprintf("%s: %v", result.address, result.err))
+		}
+		if isHedgeDue || !witnesses.HasQuorum(unfailed) {
+			startOffers(remaining)
+			remaining = nil
+		}
+		if !witnesses.HasQuorum(unfailed) {
+			return rpc.Errorf(rpc.Unavailable, "the command is committed, but its answer needs volume servers in %d failure domains to sync its position (%s)",
+				witnesses.GetQuorum(), strings.Join(failures, "; "))
+		}
+	}
+	r.publisher.lastQuorum.Store(&synced)
 	return nil
 }
 
 // offerPosition replaces the position of another era only after the log has been found to contain it.
-func (p *positionPublisher) offerPosition(ctx context.Context, address string) error {
-	r := p.replica
+func (r *replica) offerPosition(ctx context.Context, address string) error {
 	var replacedEra uint64
 	for range 3 { // Other nodes may change the era of the witness between two calls.
 		offered := r.log.History().GetPosition()

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -17,6 +18,14 @@ type volumeServers struct {
 func (v volumeServers) ListAddresses(ctx context.Context) ([]string, error) {
 	servers, err := protocol.ListServerAddresses.CallAny(ctx, v.metadata, new(protocol.ServerAddresses))
 	return servers.GetAddresses(), err
+}
+
+func (v volumeServers) ListWitnesses(ctx context.Context) (replicaset.Witnesses, error) {
+	listed, err := protocol.ListIndexWitnesses.CallAny(ctx, v.metadata, new(protocol.Empty))
+	if rpc.CodeOf(err) == rpc.Unimplemented { // A node of release 0.4.0 precludes cluster version 5.
+		return replicaset.Witnesses{}, nil
+	}
+	return listed.GetDomainsByAddress(), err
 }
 
 func (v volumeServers) ExchangePosition(ctx context.Context, address string, offered *history.Position, replacedEra uint64) (*history.Position, error) {

@@ -20,6 +20,7 @@ const maxSettlementAttempts, settlementRetryDelay = 20, 100 * time.Millisecond
 
 func (s *Server) registerPeerReadProcedures(server *rpc.Server) {
 	protocol.ListServerAddresses.Handle(server, s.serveListServerAddresses)
+	protocol.ListIndexWitnesses.Handle(server, s.serveListIndexWitnesses)
 	commandguard.Handle(s.commands, server, protocol.ConfirmStopped, s.serveConfirmStopped)
 }
 

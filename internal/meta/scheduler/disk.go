@@ -64,11 +64,7 @@ func listDisks(state *metadata.State, servers []*metadata.Server) []*disk {
 	hosts := MergeHosts(state, servers)
 	disks, topology := make([]*disk, 0, len(servers)), make(replicaset.Topology, len(servers))
 	for _, server := range servers {
-		zone, rack := server.Location.Zone, server.Rack
-		if zone != "" && rack != "" {
-			rack = zone + "/" + rack // Two zones may use one name.
-		}
-		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.ZoneLevel: zone, replicaset.RackLevel: rack, replicaset.HostLevel: hosts.GetHost(server.Host)})
+		domains := topology.AddServer(server.ID, replicaset.NewDomainNames(server.Location.Zone, server.Rack, hosts.GetHost(server.Host)))
 		for _, ordered := range server.Disks {
 			ordered.Draining = ordered.Draining || server.Draining
 			disks = append(disks, &disk{Disk: ordered, server: server, domains: domains})

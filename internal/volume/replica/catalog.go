@@ -83,7 +83,7 @@ func (m *Manager) runCatalog(ctx context.Context, d *Disk) {
 		if position == nil {
 			continue
 		}
-		err := errors.Join(d.catalog.StorePosition(position), m.SyncCatalog(d), m.storeIndexPosition(d))
+		err := errors.Join(d.catalog.StorePosition(position), m.SyncCatalog(d))
 		if err != nil && lastErr == nil {
 			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
 		}

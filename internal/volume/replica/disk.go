@@ -55,7 +55,7 @@ type Disk struct {
 	stores       map[storage.ReplicaID]*storage.ReplicaStore // All that are not retired.
 	retired      []*storage.ReplicaStore                     // To be erased.
 
-	wakeServerListWrites async.Signal
+	wakeServerListWrites, wakeIndexPositionSyncs async.Signal
 }
 
 // listUnverifiedVolumesLocked omits the volumes of catalog.Entry.VerifiedReplica, which holds in every copy of the disk that records it.
@@ -169,7 +169,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *Disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &Disk{Disk: opened, quarantine: quarantine.NewDirectory(opened), wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
 	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
-	d.wakeServerListWrites = async.NewSignal()
+	d.wakeServerListWrites, d.wakeIndexPositionSyncs = async.NewSignal(), async.NewSignal()
 	d.admission.granted = make(chan struct{})
 	d.getPosition = func() *history.Position { return d.admission.advance(m.witness.GetNewest()) }
 	d.SetTombstoneSync(func() error { return m.SyncTombstones(d) })
@@ -182,7 +182,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *Disk {
 			return
 		}
 		for _, run := range append([]func(context.Context, *Disk){
-			m.runCreation, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites,
+			m.runCreation, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks, m.runServerListWrites, m.runIndexPositionSyncs,
 		}, m.diskWorkers...) {
 			m.workers.Go(func() { run(ctx, d) })
 		}

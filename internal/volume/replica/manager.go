@@ -10,7 +10,7 @@
 //
 //  1. Manager.mutex
 //  2. Replica.mutex
-//  3. One of the leaves: the mutexes of admission, intentTable, lineage, missedKeys, openFileShard,
+//  3. One of the leaves: the mutexes of admission, indexPositionSyncs, intentTable, lineage, missedKeys, openFileShard,
 //     readFaultSet, reportQueue, syncQueue and UncommittedSet
 //  4. The locks of packages catalog and storage
 package replica
@@ -57,8 +57,9 @@ type Config struct {
 
 // Manager holds the replicas of one volume server. It implements session.Inventory.
 type Manager struct {
-	serverList    atomic.Pointer[protocol.ServerList]
-	indexPosition history.PositionRegister
+	serverList         atomic.Pointer[protocol.ServerList]
+	indexPosition      history.PositionRegister
+	indexPositionSyncs indexPositionSyncs
 
 	config  Config
 	session *metaclient.Session
