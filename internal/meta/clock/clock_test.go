@@ -106,6 +106,9 @@ func TestVolumeServersSelectTheTimeOfReadTokensButNotOfFiles(t *testing.T) {
 		"two fast clocks":         {offsets: [3]time.Duration{skew, skew}, witnessOffsets: []time.Duration{0, 0}},
 		"two slow clocks":         {offsets: [3]time.Duration{-skew, -skew}, witnessOffsets: []time.Duration{0, 0}},
 		"inexact witnesses":       {offsets: [3]time.Duration{skew}, witnessOffsets: []time.Duration{time.Minute, time.Minute, time.Hour}},
+		"split fast witnesses":    {offsets: [3]time.Duration{skew}, witnessOffsets: []time.Duration{0, skew}, tokenLatest: skew},
+		"split slow witnesses":    {offsets: [3]time.Duration{-skew}, witnessOffsets: []time.Duration{0, -skew}, tokenEarliest: -skew},
+		"one wrong witness":       {offsets: [3]time.Duration{skew}, witnessOffsets: []time.Duration{0, 0, skew}},
 		"a minority of witnesses": {offsets: [3]time.Duration{-skew}, witnessOffsets: []time.Duration{-skew}, tokenEarliest: -skew},
 		"distant clocks":          {offsets: [3]time.Duration{-time.Hour}, witnessOffsets: []time.Duration{-time.Hour, -time.Hour}, tokenEarliest: -time.Hour},
 	} {

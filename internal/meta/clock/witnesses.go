@@ -19,23 +19,32 @@ import (
 // witnessedTimeLifetime is how long the clocks of the witnesses are extrapolated.
 const witnessedTimeLifetime = 5 * refreshInterval
 
-// witnessedTime is the median of the witnesses' clocks at the monotonic readTime.
-type witnessedTime struct{ median, readTime time.Time }
+// witnessedTime has the bounds that hold at the monotonic readTime if the clocks of most witnesses are right.
+type witnessedTime struct {
+	bounds   Bounds
+	readTime time.Time
+}
 
 // needsWitnesses is false for bounds that are over auth.MaxClockSkew apart, which limits the error that wrong witnesses cause.
 func (r *round) needsWitnesses() bool {
 	return !r.bounds.IsPrecise() && r.bounds.Latest.Sub(r.bounds.Earliest) <= auth.MaxClockSkew
 }
 
-// selectTokenTime returns the reading that is nearest to witnessed, or the zero time. witnessed may be nil.
+// selectTokenTime returns the reading that is nearest to both bounds of witnessed, or the zero time. witnessed may be nil.
 func (r *round) selectTokenTime(readings []time.Time, witnessed *witnessedTime) time.Time {
 	if !r.needsWitnesses() || witnessed == nil || r.startTime.Sub(witnessed.readTime) > witnessedTimeLifetime {
 		return time.Time{}
 	}
-	expected := witnessed.median.Add(r.startTime.Sub(witnessed.readTime))
-	return r.bounds.Clamp(slices.MinFunc(readings, func(a, b time.Time) int {
-		return cmp.Compare(a.Sub(expected).Abs(), b.Sub(expected).Abs())
-	}))
+	findNearest := func(expected time.Time) time.Time {
+		return r.bounds.Clamp(slices.MinFunc(readings, func(a, b time.Time) int {
+			return cmp.Compare(a.Sub(expected).Abs(), b.Sub(expected).Abs())
+		}))
+	}
+	expected := witnessed.bounds.Add(r.startTime.Sub(witnessed.readTime))
+	if selected := encloseTimes(findNearest(expected.Earliest), findNearest(expected.Latest)); selected.IsPrecise() {
+		return selected.Latest
+	}
+	return time.Time{}
 }
 
 // readWitnesses updates q.witnessed if a majority of the witnesses answers.
@@ -53,8 +62,9 @@ func (q *Quorum) readWitnesses(ctx context.Context) {
 		})
 	}
 	calls.Wait()
-	if readings = slices.DeleteFunc(readings, time.Time.IsZero); len(readings) > len(addresses)/2 {
-		q.witnessed.Store(&witnessedTime{timebounds.FindMedian(readings), startTime})
+	majorityCount := len(addresses)/2 + 1
+	if readings = slices.DeleteFunc(readings, time.Time.IsZero); len(readings) >= majorityCount {
+		q.witnessed.Store(&witnessedTime{timebounds.Compute(readings, majorityCount), startTime})
 	}
 }
 
