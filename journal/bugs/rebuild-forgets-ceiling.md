@@ -6,14 +6,16 @@
 
 **Cause.** Only the log had the ceiling.
 
-**Fix.** From cluster version 5 on, each position has it, so every disk stores it. A rebuild keeps the highest of its sources.
+**Fix.** Each position has it, so every disk stores it. A rebuild keeps the highest of its sources.
 A rebuild also skips ids, and about the sixteenth can pass the ceiling. The cluster then creates no volume, and the status names the backup that [raises it](backup-lifts-ceiling-of-other-targets.md).
 
-**Open.** The positions of cluster version 4 have the format of release 0.4.0, so a rebuild before the finalize still forgets it.
-So does the loss of all metadata together with a power loss of every volume server, within about 5 s of the start of the first backup: those disks equal the ones of a cluster without a backup.
+**Two gaps,** found by a model's review. The disks sync their positions only every 5 s, so a power loss right after the first backup lost the ceiling. And the positions had it only from cluster version 5 on.
+Until the log has a complete backup, the metadata node now waits for the sync of two volume servers. A failure does not stop the run: the backup is saved, is not recorded as complete, and fails.
+The field needs no cluster version, since release 0.4.0 keeps an unknown field of a position, so no separate file was needed. A server keeps the highest ceiling, which a metadata node of 0.4.0 omits.
 
-**Test.** `TestRebuildKeepsTheCeilingOnVolumeIDs`, `TestBackupRaisesACeilingThatARebuildHasPassed`. `TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs` expects the failure.
+**Not covered.** If only metadata nodes of release 0.4.0 have served since the first backup, the disks equal those of a cluster without one.
+A first backup of a cluster that has no file completes while every volume server is down, as before. The disks then get the ceiling when they return.
 
-**Cost.** Six bytes in each position of a cluster with a backup. Not measured.
+**Test.** `TestRebuildKeepsTheCeilingOnVolumeIDs`, `TestBackupRaisesACeilingThatARebuildHasPassed`, `TestRebuildKeepsTheCeilingAsSoonAsTheFirstBackupHasReturned`, `TestFirstBackupCompletesOnlyOnceServersHaveSyncedTheCeiling`, `TestFirstBackupCompletesWithoutOneServer`, `TestWitnessKeepsTheCeilingThatRelease040Omits`.
 
-**Left to try,** by a model's review. The backup could wait until the volume servers have synced the ceiling. At version 4, a separate file that 0.4.0 ignores could hold it.
+**Cost.** Six bytes in each position of a cluster with a backup, and two syncs of each disk in the first backup. Not measured.

@@ -179,15 +179,43 @@ func TestBackupKeepsTheCeilingOfAnotherTargetAtTheSameLocation(t *testing.T) {
 	})
 }
 
-func TestRebuildAtClusterVersion4KeepsTheCeilingOnVolumeIDs(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, newVersionBootstrap(t, version.Cluster4), func(c *cluster, _ []*server) {
-		c.saveFiles(1)
-		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)}).VolumeCeiling
-		c.rebuildFromRunningServers()
-		time.Sleep(5 * time.Second)
-		record := c.describeCluster().Backup
-		knownbug.ExpectFailure(c.t, "A rebuild can forget the backup's ceiling on volume ids", `actual +: 0x0\b`, func(t require.TestingT) {
-			require.Equal(t, ceiling, record.GetVolumeCeiling())
+func TestRebuildKeepsTheCeilingAsSoonAsTheFirstBackupHasReturned(t *testing.T) {
+	for _, clusterVersion := range []version.Cluster{version.Cluster4, version.Cluster5} {
+		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
+			simulateBootstrap(t, 1, threeServers, newVersionBootstrap(t, clusterVersion), func(c *cluster, _ []*server) {
+				c.saveFiles(1)
+				ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)}).VolumeCeiling
+				c.recoverAfterPowerLoss()
+				time.Sleep(5 * time.Second)
+				require.Equal(c.t, ceiling, c.describeCluster().Backup.GetVolumeCeiling())
+			})
 		})
+	}
+}
+
+func TestFirstBackupCompletesOnlyOnceServersHaveSyncedTheCeiling(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		disks := c.powerOff(servers[2])
+		for _, endpoint := range c.metadataEndpoints {
+			c.network.blockCalls(endpoint, servers[0].endpoint)
+			c.network.blockCalls(endpoint, servers[1].endpoint)
+		}
+		config := capture.Config{Target: targettest.NewMemory(nil)}
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "a rebuild may forget the ceiling")
+		require.EqualValues(c.t, 1, manifest.Generation, "the backup is saved")
+		require.Zero(c.t, c.describeCluster().Backup.StartTimeUnix)
+
+		c.startReady(servers[2].address, disks...)
+		c.requireBackup(config)
+	})
+}
+
+func TestFirstBackupCompletesWithoutOneServer(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		c.powerOff(servers[2])
+		c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)})
 	})
 }

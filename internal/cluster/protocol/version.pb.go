@@ -259,8 +259,10 @@ type PersistCatalogsRequest struct {
 	RequiresDisk bool `protobuf:"varint,4,opt,name=requires_disk,json=requiresDisk,proto3" json:"requires_disk,omitempty"`
 	// The highest Collection.revision.
 	CollectionRevision uint64 `protobuf:"varint,50,opt,name=collection_revision,json=collectionRevision,proto3" json:"collection_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in smalti.history.Position. Release 0.4.0 ignores it, and syncs the position that it has.
+	VolumeCeiling uint32 `protobuf:"varint,60,opt,name=volume_ceiling,json=volumeCeiling,proto3" json:"volume_ceiling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PersistCatalogsRequest) Reset() {
@@ -328,6 +330,13 @@ func (x *PersistCatalogsRequest) GetCollectionRevision() uint64 {
 	return 0
 }
 
+func (x *PersistCatalogsRequest) GetVolumeCeiling() uint32 {
+	if x != nil {
+		return x.VolumeCeiling
+	}
+	return 0
+}
+
 var File_internal_cluster_protocol_version_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_version_proto_rawDesc = "" +
@@ -345,14 +354,15 @@ const file_internal_cluster_protocol_version_proto_rawDesc = "" +
 	"\x1aPersistEarlyDeletesRequest\x12\x14\n" +
 	"\x05disks\x18\x01 \x03(\x06R\x05disks\"O\n" +
 	"\x1bPersistEarlyDeletesResponse\x120\n" +
-	"\x14pending_volume_count\x18\x01 \x01(\x04R\x12pendingVolumeCount\"\xe1\x01\n" +
+	"\x14pending_volume_count\x18\x01 \x01(\x04R\x12pendingVolumeCount\"\x88\x02\n" +
 	"\x16PersistCatalogsRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fimport_revision\x18\x02 \x01(\x04R\x0eimportRevision\x12\x1f\n" +
 	"\vis_migrated\x18\x03 \x01(\bR\n" +
 	"isMigrated\x12#\n" +
 	"\rrequires_disk\x18\x04 \x01(\bR\frequiresDisk\x12/\n" +
-	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevisionB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x13collection_revision\x182 \x01(\x04R\x12collectionRevision\x12%\n" +
+	"\x0evolume_ceiling\x18< \x01(\rR\rvolumeCeilingB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_version_proto_rawDescOnce sync.Once

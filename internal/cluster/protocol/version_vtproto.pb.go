@@ -238,6 +238,13 @@ func (m *PersistCatalogsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VolumeCeiling != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeCeiling))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CollectionRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionRevision))
 		i--
@@ -366,6 +373,9 @@ func (m *PersistCatalogsRequest) SizeVT() (n int) {
 	}
 	if m.CollectionRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CollectionRevision))
+	}
+	if m.VolumeCeiling != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeCeiling))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -915,6 +925,25 @@ func (m *PersistCatalogsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CollectionRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCeiling", wireType)
+			}
+			m.VolumeCeiling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeCeiling |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1489,6 +1518,25 @@ func (m *PersistCatalogsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CollectionRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCeiling", wireType)
+			}
+			m.VolumeCeiling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeCeiling |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

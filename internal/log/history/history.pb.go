@@ -48,7 +48,7 @@ type Position struct {
 	// A restored log can repeat an epoch.
 	LossId    uint64 `protobuf:"fixed64,15,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
 	MinLossId uint64 `protobuf:"fixed64,16,opt,name=min_loss_id,json=minLossId,proto3" json:"min_loss_id,omitempty"`
-	// From cluster version 5 on: the backups' ceiling on volume ids, or 0. A recovery keeps the highest.
+	// The backups' ceiling on volume ids, or 0. A recovery keeps the highest. Release 0.4.0 stores it, but does not set it.
 	VolumeCeiling uint32 `protobuf:"varint,17,opt,name=volume_ceiling,json=volumeCeiling,proto3" json:"volume_ceiling,omitempty"`
 	// From cluster version 5 on: the longest outage-read-lease that a volume server may hold. A recovery keeps the highest.
 	MaxOutageReadLeaseNanoseconds int64 `protobuf:"varint,18,opt,name=max_outage_read_lease_nanoseconds,json=maxOutageReadLeaseNanoseconds,proto3" json:"max_outage_read_lease_nanoseconds,omitempty"`

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // Witness holds the history that a volume server has seen. It is safe for concurrent use, and its
@@ -15,6 +17,8 @@ type Witness struct {
 	unchecked  []*Position
 	isReplaced atomic.Bool
 	isIgnored  atomic.Bool
+	// volumeCeiling is the highest Position.VolumeCeiling so far. A metadata node of release 0.4.0 omits that field.
+	volumeCeiling uint32
 }
 
 // AddStored adds a position that was read from a disk. Disks may come from different servers, so
@@ -40,7 +44,17 @@ func (w *Witness) Advance(checked []*Position, position *Position) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unchecked = slices.DeleteFunc(w.unchecked, func(stored *Position) bool { return slices.Contains(checked, stored) })
+	w.volumeCeiling = max(w.volumeCeiling, position.GetVolumeCeiling())
+	for _, stored := range checked {
+		if stored.GetIncarnation() == position.GetIncarnation() {
+			w.volumeCeiling = max(w.volumeCeiling, stored.GetVolumeCeiling())
+		}
+	}
 	if w.newest == nil || ComparePositions(position, w.newest) > 0 {
+		if position != nil && position.VolumeCeiling < w.volumeCeiling {
+			position = proto.CloneOf(position)
+			position.VolumeCeiling = w.volumeCeiling
+		}
 		w.newest = position
 	}
 }

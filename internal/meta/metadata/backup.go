@@ -20,13 +20,8 @@ func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
 // GetBackupRecord returns nil unless a backup has begun, or a waiver has dropped a volume. A rebuild keeps only the ceiling. The caller must not modify the result.
 func (s *State) GetBackupRecord() *protocol.BackupRecord { return s.current.Load().backup.Load() }
 
-// GetPublishedCeiling returns history.Position.VolumeCeiling.
-func (s *State) GetPublishedCeiling() uint32 {
-	if s.ClusterVersion() < version.Cluster5 {
-		return 0
-	}
-	return s.GetBackupRecord().GetVolumeCeiling()
-}
+// GetPublishedCeiling returns history.Position.VolumeCeiling. Release 0.4.0 stores that field without reading it, so it needs no cluster version.
+func (s *State) GetPublishedCeiling() uint32 { return s.GetBackupRecord().GetVolumeCeiling() }
 
 func (t transition) recordBackup(record *protocol.BackupRecord) error {
 	if err := t.state.CheckFinalized(); err != nil {

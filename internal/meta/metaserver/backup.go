@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -144,6 +145,19 @@ func (s *Server) IsRestoring() bool { return s.state.IsRestoring() }
 func (s *Server) serveRecordBackup(ctx context.Context, record *protocol.BackupRecord) (*protocol.Empty, error) {
 	if err := s.catchUpFinalized(ctx); err != nil {
 		return nil, err
+	}
+	// No backup counts as complete before the disks have the ceiling. A failed sync keeps no backup from being saved.
+	if s.state.GetBackupRecord().GetStartTimeUnix() == 0 {
+		begun := proto.CloneOf(record)
+		begun.StartTimeUnix = 0
+		if err := s.proposeRefusable(ctx, &metadata.RecordBackup{Record: begun}); err != nil {
+			return nil, err
+		}
+		if err := s.persistCeiling(ctx); record.StartTimeUnix == 0 {
+			return new(protocol.Empty), nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	return new(protocol.Empty), s.proposeRefusable(ctx, &metadata.RecordBackup{Record: record})
 }

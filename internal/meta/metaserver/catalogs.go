@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +63,33 @@ func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server
 		ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision(),
 		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete, CollectionRevision: s.state.Collections().Revision(), RequiresDisk: requiresDisk,
 	}
+	return s.sendPersistCatalogs(ctx, request, servers, requiredCount)
+}
+
+// persistCeiling returns once disks of two volume servers have the ceiling on volume ids, or of one if no other is reachable.
+// A cluster in which a backup copies no file needs no volume server for it.
+func (s *Server) persistCeiling(ctx context.Context) error {
+	lacksDisk := func(server *metadata.Server) bool {
+		return !slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing })
+	}
+	servers, reachable := slices.DeleteFunc(slices.Clone(s.state.Servers()), lacksDisk), slices.DeleteFunc(s.listReachableServers(), lacksDisk)
+	if len(reachable) == 0 && !slices.ContainsFunc(s.state.ListVolumes(0, math.MaxInt), s.hasBackedUpFiles) {
+		return nil
+	}
+	request := &protocol.PersistCatalogsRequest{VolumeCeiling: s.state.GetPublishedCeiling(), RequiresDisk: true}
+	if err := s.sendPersistCatalogs(ctx, request, servers, replicaset.GetSettingsQuorum(min(max(len(reachable), 1), len(servers)))); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "a rebuild may forget the ceiling %d on volume ids, since %v", request.VolumeCeiling, err)
+	}
+	return nil
+}
+
+func (s *Server) hasBackedUpFiles(volume *metadata.Volume) bool {
+	status, _ := s.state.GetVolumeStatus(volume.ID)
+	return protocol.IsBackedUp(volume.Class.Collection) && status.LiveCount > 0
+}
+
+// sendPersistCatalogs returns nil once request has succeeded at requiredCount of servers.
+func (s *Server) sendPersistCatalogs(ctx context.Context, request *protocol.PersistCatalogsRequest, servers []*metadata.Server, requiredCount int) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
@@ -69,7 +97,7 @@ func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server
 	results := make(chan error, len(servers))
 	isDisplaced := findDisplacedServers(servers)
 	for _, server := range servers {
-		if requiresDisk && isDisplaced[server.ID] {
+		if request.RequiresDisk && isDisplaced[server.ID] {
 			results <- fmt.Errorf("server %d, formerly at %s: %w", server.ID, server.Location.Address, errAddressTaken)
 			continue
 		}

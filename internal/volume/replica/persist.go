@@ -28,6 +28,11 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 				request.ClusterVersion, request.ImportRevision, request.CollectionRevision)
 		}
 	}
+	for m.witness.GetNewest().GetVolumeCeiling() < request.VolumeCeiling {
+		if !async.Sleep(ctx, SettingsPollInterval) {
+			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of the ceiling %d on volume ids", request.VolumeCeiling)
+		}
+	}
 	m.mutex.RLock()
 	disks := m.listGrantedDisksLocked()
 	m.mutex.RUnlock()
