@@ -18,7 +18,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // The delete of earlierID precedes the last backup that has the volume, and the delete of laterID follows it.
@@ -165,17 +164,41 @@ func TestBackupKeepsTheCeilingOfAnotherTarget(t *testing.T) {
 }
 
 func TestBackupKeepsTheCeilingOfAnotherTargetAtTheSameLocation(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil), Location: "mount"}).VolumeCeiling
-		config := capture.Config{Target: targettest.NewMemory(nil), Location: "mount", IsNewTarget: true}
-		c.requireBackup(config)
-		c.skipToVolumeID(ceiling)
-		manifest, err := c.runBackup(config)
-		require.NotNil(c.t, manifest, err)
-		record := c.describeCluster().Backup
-		knownbug.ExpectFailure(c.t, "Backup disks that share a mount point share a ceiling on volume ids", `actual +: 0x1ffffff\b`, func(t require.TestingT) {
-			require.Equal(t, ceiling, record.VolumeCeiling)
+	for name, isCopy := range map[string]bool{"new target": false, "copy": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+				first := targettest.NewMemory(nil)
+				ceiling := c.requireBackup(capture.Config{Target: first, Location: "mount"}).VolumeCeiling
+				config := capture.Config{Target: targettest.NewMemory(nil), Location: "mount", IsNewTarget: true}
+				if isCopy {
+					config.Target = targettest.NewMemory(first.CopyObjects())
+					c.requireBackup(capture.Config{Target: first, Location: "mount"})
+				}
+				c.requireBackup(config)
+				c.skipToVolumeID(ceiling)
+				manifest, err := c.runBackup(config)
+				require.ErrorContains(c.t, err, "--raise-ceiling")
+				require.Equal(c.t, ceiling, c.describeCluster().Backup.VolumeCeiling)
+
+				config.ConfirmedCeiling = manifest.VolumeCeiling
+				c.requireBackup(config)
+				require.Equal(c.t, manifest.VolumeCeiling, c.describeCluster().Backup.VolumeCeiling)
+			})
 		})
+	}
+}
+
+func TestBackupOfRelease040RaisesNoCeiling(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		for _, record := range []*protocol.BackupRecord{{VolumeCeiling: 1000}, {VolumeCeiling: 1000, StartTimeUnix: 1}} {
+			_, err := protocol.RecordBackup.Call(c.t.Context(), c.admin, record)
+			require.NoError(c.t, err)
+		}
+		_, err := protocol.RecordBackup.Call(c.t.Context(), c.admin, &protocol.BackupRecord{VolumeCeiling: 2000, StartTimeUnix: 2})
+		require.ErrorContains(c.t, err, "upgrade this host")
+		record := c.describeCluster().Backup
+		require.EqualValues(c.t, 1000, record.VolumeCeiling)
+		require.EqualValues(c.t, 2, record.StartTimeUnix)
 	})
 }
 

@@ -157,11 +157,12 @@ func (b *backup) selectEnforcedCeiling(manifest *repository.Manifest) (uint32, e
 
 // coordinate returns the committed manifest.
 func (b *backup) coordinate(ctx context.Context) (manifest *repository.Manifest, err error) {
+	targetHashes := append(b.listCopyHashes(b.start.Backup), b.listTargetHashes()...)
 	if b.start, err = b.describeSettledCluster(ctx, b.previous.GetCluster()); err != nil {
 		return nil, err
 	}
 	// The log gets a higher ceiling only after a manifest has it.
-	enforced := &protocol.BackupRecord{VolumeCeiling: cmp.Or(b.start.Backup.GetVolumeCeiling(), b.computeCeiling(b.start)), TargetHashes: b.listTargetHashes()}
+	enforced := &protocol.BackupRecord{VolumeCeiling: cmp.Or(b.start.Backup.GetVolumeCeiling(), b.computeCeiling(b.start)), TargetHashes: targetHashes}
 	if _, err := clusterclient.Call(ctx, b.Cluster, protocol.RecordBackup, enforced); err != nil {
 		return nil, err
 	}

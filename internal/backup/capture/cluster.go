@@ -55,12 +55,21 @@ func describeOmission(cluster *protocol.ClusterDescription) string {
 	return ""
 }
 
-// listTargetHashes returns the value of protocol.BackupRecord.TargetHashes in a request.
+// listTargetHashes returns the value of protocol.BackupRecord.TargetHashes in a request. Disks that share a Location differ in their repositories.
 func (b *backup) listTargetHashes() []uint64 {
 	if b.Location == "" {
 		return nil
 	}
-	return []uint64{xxh3.HashString(b.Location)}
+	return []uint64{xxh3.HashString(b.Location), xxh3.HashString(b.repository.GetID())}
+}
+
+// listCopyHashes returns one more target if record, which was read before the previous manifest, has a later backup than this
+// repository, and no other target. A copy of the repository then shares its Location.
+func (b *backup) listCopyHashes(record *protocol.BackupRecord) []uint64 {
+	if b.Location == "" || !slices.Equal(record.GetTargetHashes(), b.listTargetHashes()) || record.StartTimeUnix <= b.previous.GetStartTimeMs()/1000 {
+		return nil
+	}
+	return []uint64{xxh3.HashString("copy of " + b.repository.GetID())}
 }
 
 // openRepository creates a repository only where the cluster knows that it has had none, or the operator says so.

@@ -130,6 +130,9 @@ func OpenOrCreate(ctx context.Context, objects target.Target, key [KeySize]byte,
 	return OpenForCluster(ctx, objects, key, incarnation)
 }
 
+// GetID returns a random text that only the copies of this repository share.
+func (r *Repository) GetID() string { return r.header.ID }
+
 func formatIncarnation(incarnation uint64) string { return fmt.Sprintf("%016x", incarnation) }
 
 func getCiphertextLength(plaintextLength uint64) uint64 {

@@ -95,7 +95,7 @@ type BackupRecord struct {
 	// When the last complete backup began, or 0.
 	StartTimeUnix int64 `protobuf:"varint,2,opt,name=start_time_unix,json=startTimeUnix,proto3" json:"start_time_unix,omitempty"`
 	// The remaining fields are kept from cluster version 5 on.
-	// Hashes of the locations of the targets, least recently used first. A request adds its own.
+	// Hashes of the locations and of the repository ids of the targets, least recently used first. A request adds its own.
 	TargetHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=target_hashes,json=targetHashes,proto3" json:"target_hashes,omitempty"`
 	// A backup has completed without naming its target.
 	HasUnlistedTargets bool `protobuf:"varint,4,opt,name=has_unlisted_targets,json=hasUnlistedTargets,proto3" json:"has_unlisted_targets,omitempty"`

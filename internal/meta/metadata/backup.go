@@ -12,8 +12,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-// maxTargetCount bounds the targets that the log lists, for an operator who uses a new one for each backup.
-const maxTargetCount = 1024
+// maxTargetCount bounds the hashes that the log lists, for an operator who uses a new target for each backup. Each target has two.
+const maxTargetCount = 2 * 1024
 
 func (x *RecordBackup) wrap() isCommand_Kind { return &Command_RecordBackup{x} }
 

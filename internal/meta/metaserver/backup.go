@@ -146,20 +146,33 @@ func (s *Server) serveRecordBackup(ctx context.Context, record *protocol.BackupR
 	if err := s.catchUpFinalized(ctx); err != nil {
 		return nil, err
 	}
+	// A request of release 0.4.0 names no target, and has not considered the ceilings of the others.
+	ceiling := s.state.GetBackupRecord().GetVolumeCeiling()
+	if ceiling == 0 || record.VolumeCeiling <= ceiling || len(record.TargetHashes) > 0 {
+		return new(protocol.Empty), s.recordBackup(ctx, record)
+	}
+	if err := s.recordBackup(ctx, &protocol.BackupRecord{VolumeCeiling: ceiling, StartTimeUnix: record.StartTimeUnix}); err != nil {
+		return nil, err
+	}
+	return nil, rpc.Errorf(rpc.InvalidArgument, `few volume ids remain below the ceiling %d, which "smalti backup" of release 0.4.0 may not raise to %d; upgrade this host`,
+		ceiling, record.VolumeCeiling)
+}
+
+func (s *Server) recordBackup(ctx context.Context, record *protocol.BackupRecord) error {
 	// No backup counts as complete before the disks have the ceiling. A failed sync keeps no backup from being saved.
 	if s.state.GetBackupRecord().GetStartTimeUnix() == 0 {
 		begun := proto.CloneOf(record)
 		begun.StartTimeUnix = 0
 		if err := s.proposeRefusable(ctx, &metadata.RecordBackup{Record: begun}); err != nil {
-			return nil, err
+			return err
 		}
 		if err := s.persistCeiling(ctx); record.StartTimeUnix == 0 {
-			return new(protocol.Empty), nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return new(protocol.Empty), s.proposeRefusable(ctx, &metadata.RecordBackup{Record: record})
+	return s.proposeRefusable(ctx, &metadata.RecordBackup{Record: record})
 }
 
 // proposeRefusable proposes an ordered command whose result is nil or an error.
