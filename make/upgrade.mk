@@ -13,7 +13,7 @@ bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 
 .PHONY: test-upgrade
 test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti bin/releases/0.3.0/smalti bin/releases/0.4.0/smalti ## Upgrade a cluster of each earlier release, and roll it back (needs git)
-	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRollback|TestEarlyRelease|TestRestoreWith|ReturnedToRelease030' ./test/upgrade ./test/imports
+	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRollback|TestEarlyRelease|TestRestoreWith|ReturnedToRelease030|Release040' ./test/upgrade ./test/imports
 	go test -count=1 ./test/fencing -run TestMigrationOutlastsAPowerLossAtEachSync -migration-sync-stride=1
 
 .PHONY: release-archive

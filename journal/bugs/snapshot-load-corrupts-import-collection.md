@@ -20,3 +20,5 @@ The name keeps its length, and the class its privacy. The bytes may also be the 
 - **Rejected:** A repair when a snapshot is loaded. Below version 5, that node would create an import volume that the others refuse.
 - **Open:** With two collections of that privacy and length, or bytes that form a valid name, and no further pass, nothing tells which was the true one. Neither does anything if every copy has the name of another collection.
 - **Open:** A node of release 0.4.0 with a corrupt name refuses a new import volume, and one with the true name creates it. Both executions have the same snapshot and log, so a replay cannot tell which it repeats, and later volume ids can differ. `TestReplayKeepsTheRefusalOfAnImportVolume` shows the two results.
+- **Prevention and detection:** Below cluster version 5, this release's importer and metadata nodes refuse a further import volume of a collection. Each such node also compares its next volume id with those of the others at its start and then at least every 16 s, and halts if a majority has another
+  (`TestCollectionOfRelease040GetsNoImportVolumeBeforeTheFinalize` and `TestNodeThatDivergedAtRelease040Halts` in `test/imports`, with the binary of 0.4.0). Nothing detects a node that still runs 0.4.0, or a majority that replays the request at once.

@@ -1,6 +1,11 @@
 package collection
 
-import "github.com/mosaic-lens/smalti/internal/cluster/protocol"
+import (
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
 
 // Release 0.4.0 overwrites the collection name in protocol.ImportState.Class when it loads a snapshot, and copies the
 // result to the classes of the import volumes at the next change of the import. The name keeps its length, and the class its privacy.
@@ -47,4 +52,14 @@ func (s *Set) ResolveImportClass(stateClass *protocol.VolumeClass, volumeClasses
 		return stored, false
 	}
 	return candidates[0], true
+}
+
+// CheckAddedImportVolume fails if the metadata nodes could disagree on a further import volume of state.
+// Below cluster version 5, those with a corrupt name refuse it, and the others create it.
+func CheckAddedImportVolume(state *protocol.ImportState, clusterVersion version.Cluster) error {
+	if state.GetClass().GetCollection() == "" || clusterVersion >= version.Cluster5 {
+		return nil
+	}
+	return fmt.Errorf(`volume %d has a collection, so another import volume needs cluster version %d; upgrade all nodes, run "smalti admin finalize", and repeat the import`,
+		state.Source, version.Cluster5)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -142,6 +143,8 @@ func (s *Service) checkImportChange(ctx context.Context, read Read, request *pro
 		return rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
 	case request.BypassesMap && state.CheckFinalized() != nil:
 		return rpc.Errorf(rpc.InvalidArgument, "%w", metadata.ErrNotFinalized)
+	case request.Action == protocol.ChangeImportRequest_ADD_PART:
+		return cmp.Or(s.checkRestartCount(ctx, request), s.checkAddedPart(ctx, request.Source))
 	case request.Action != protocol.ChangeImportRequest_OPEN:
 		return s.checkRestartCount(ctx, request)
 	}
@@ -150,6 +153,20 @@ func (s *Service) checkImportChange(ctx context.Context, read Read, request *pro
 		_, err = importphase.Classify(request.Source, described).Decide(importphase.Import)
 	}
 	return cmp.Or(err, s.config.State.GetImportPhase().CheckImporter())
+}
+
+func (s *Service) checkAddedPart(ctx context.Context, source uint32) error {
+	imported, _ := s.config.State.GetImport(source)
+	if collection.CheckAddedImportVolume(imported, s.config.State.ClusterVersion()) == nil {
+		return nil
+	}
+	if err := s.config.CatchUp(ctx); err != nil { // The node may lack the finalize.
+		return err
+	}
+	if err := collection.CheckAddedImportVolume(imported, s.config.State.ClusterVersion()); err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return nil
 }
 
 func (s *Service) getRestartCount() uint64 { return uint64(s.config.State.GetLastRestart().GetCount()) }

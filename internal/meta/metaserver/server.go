@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/clock"
 	"github.com/mosaic-lens/smalti/internal/meta/commandguard"
@@ -188,6 +189,9 @@ func (s *Server) Run(ctx context.Context) error {
 		if s.waitForPhase(ctx, metadata.MigrationComplete) {
 			group.Go(func() error { return s.keys.Run(ctx) })
 			group.Go(func() error { return s.controller.Run(ctx) })
+			if s.state.ClusterVersion() < version.Cluster5 {
+				group.Go(func() error { return s.runDivergenceCheck(ctx) })
+			}
 		}
 	case <-ctx.Done():
 	}

@@ -98,6 +98,7 @@ func (s *Session) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.writer.openedState = response.State.CloneWithoutDeletes()
 	// Keys that were granted while the lease was still held are no successor's.
 	if _, err := s.lease.change(ctx, &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RENEW}); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/collection"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -28,6 +29,8 @@ func getPartSize(expectedBytes uint64) uint64 { return max(expectedBytes, minPar
 // partWriter uploads files to the newest part of a volume, and adds a part when that takes no more. It is safe for concurrent use.
 type partWriter struct {
 	lease *lease
+	// openedState is that of the volume at the start of the session.
+	openedState *protocol.ImportState
 	// remainingBytes is what the pass is still expected to save.
 	remainingBytes atomic.Int64
 
@@ -103,10 +106,25 @@ func (w *partWriter) takeID(ctx context.Context, size, expiresAtUnix int64) (id 
 	return id, g.token, nil
 }
 
+// checkAddedPart repeats a check that the metadata nodes of release 0.4.0 lack.
+func (w *partWriter) checkAddedPart(ctx context.Context) error {
+	if w.openedState.GetClass().GetCollection() == "" {
+		return nil
+	}
+	description, err := callMetadata(ctx, w.lease.cluster, protocol.DescribeCluster, new(protocol.DescribeClusterRequest))
+	if err != nil {
+		return err
+	}
+	return collection.CheckAddedImportVolume(w.openedState, version.Cluster(description.ClusterVersion))
+}
+
 func (w *partWriter) grantKeys(ctx context.Context, size, expiresAtUnix int64) (err error) {
 	for range maxUploadAttemptCount {
 		var response *protocol.ChangeImportResponse
 		if w.isFull {
+			if err := w.checkAddedPart(ctx); err != nil {
+				return err
+			}
 			response, err = w.lease.change(ctx, &protocol.ChangeImportRequest{
 				Action: protocol.ChangeImportRequest_ADD_PART, Part: w.part, PartSizeBytes: getPartSize(uint64(max(w.remainingBytes.Load(), size))),
 			})
