@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
@@ -113,6 +115,9 @@ func (c *Controller) describeCollections(extraNames ...string) (statuses []*prot
 		settings, used := &protocol.Collection{Name: name}, table.byName[name]
 		proto.Merge(settings, collections.Find(name))
 		settings.ReadKey, settings.NamedTokens = "", nil
+		if !utf8.ValidString(name) { // Release 0.4.0 has overwritten it. Neither a metric's label nor JSON can hold it.
+			settings.Name = strconv.QuoteToASCII(name)
+		}
 		statuses = append(statuses, &protocol.CollectionStatus{
 			Settings: settings, FileCount: used.fileCount, ByteCount: used.byteCount, VolumeCount: used.volumeCount, WritableVolumeCount: used.writableVolumeCount,
 		})
