@@ -16,3 +16,23 @@ An empty list is refused too: `export | smalti ls --except - | smalti rm -` dele
 **Tests.** `TestExceptOmitsEveryIDOrRefusesTheList`, `TestListsOfIDsLoseNoFile`.
 
 **Cost.** A script that passes an empty list on purpose must omit the flag.
+
+## Escaped and joined ids
+
+**Found by** a model tester of the clients.
+
+**Symptom.** The documented clean-up deleted 5 of 5 files whose ids were in a later column with the separator `\\/`, `\u002F`, `&#x2F;` or `%252C`, or were joined to a number by `cat`.
+
+**Cause.** The search knew one level of escapes, and silently skipped other text.
+
+**Fix.** `ls` indexes the random digits of the candidates (the MAC, or the cookie and the key's last digit), and looks up every offset of every run of hex digits in the lists.
+The shared signature of a batch is not the one that `ls` prints, and `import --live-ids` has no candidates. For these two, `findPossibleIDs` decodes repeated escapes and tries every split of joined digits.
+They still need a comma or a slash in one of those escapes.
+
+**Rejected.** Adding every possible reading as an id. `ls` would refuse valid lists for a wrong cookie, and `13,...` would let `--live-ids` delete files of volume 3.
+
+**Elsewhere.** `rm -`, `get -`, `restore --ids` and `--exclude` use only the first column. A row that `cat` has joined to the previous one is a later column to them: no reader can tell it from a path that is an id.
+
+**Tests.** `TestExceptFindsAFileAfterAnySeparator`, `TestExceptFindsAnEscapedFileOfABatch`, `TestLiveIDsIncludeEscapedAndJoinedOnes`.
+
+**Cost.** 9 bytes of memory for each candidate, and a binary search for each hex digit outside a plain first column. A false match keeps an orphan.

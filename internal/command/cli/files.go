@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
@@ -64,6 +65,9 @@ Examples:
 func (c *GetCommand) Run(ctx context.Context) error {
 	if c.Path != "" && c.Output != "" {
 		return rpc.Errorf(rpc.InvalidArgument, "the output is given twice, as %q and as --output %q", c.Path, c.Output)
+	}
+	if id, err := fileid.ParseAny(c.Path); err == nil {
+		return rpc.Errorf(rpc.InvalidArgument, "the output path %s is a file id: get takes one id, or - for a list; write ./%s for a file of that name", id, c.Path)
 	}
 	path := cmp.Or(c.Output, c.Path, "-")
 	if c.ID == "-" && (path == "-" || c.Offset != 0 || c.Length != nil) {

@@ -71,7 +71,9 @@ func readLists(t *testing.T, lists ...string) (*fileSet, error) {
 		require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
 		command.Except = append(command.Except, path)
 	}
-	return command.readOmittedFiles(nil)
+	var filter listFilter
+	err := command.readLists(&filter, nil)
+	return filter.omitted, err
 }
 
 func TestExceptOmitsEveryIDOrRefusesTheList(t *testing.T) {

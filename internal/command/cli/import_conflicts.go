@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -30,7 +31,7 @@ func (c *ImportCommand) loadLiveIDs(locations []format.Location) (ids importer.L
 
 // readLiveIDs takes the ids of every column. It refuses any line that it cannot read, since a file that the list omits may be deleted.
 func readLiveIDs(list io.Reader, locations []format.Location) (importer.LiveIDs, error) {
-	ids := importer.LiveIDs{}
+	ids, possibleIDs := importer.LiveIDs{}, importer.LiveIDs{}
 	for _, location := range locations {
 		ids[location.VolumeID] = nil
 	}
@@ -50,15 +51,28 @@ func readLiveIDs(list io.Reader, locations []format.Location) (importer.LiveIDs,
 			return nil, row.annotateError(err)
 		}
 		addID(id)
+		certainIDs := []fileid.ID{id}
 		for other := range findIDs(row.text) {
 			if other != id {
 				addID(other)
+				certainIDs = append(certainIDs, other)
+			}
+		}
+		for other := range findPossibleIDs(row.text) {
+			if _, isLocal := ids[other.Volume]; isLocal && !slices.Contains(certainIDs, other) {
+				possibleIDs[other.Volume] = append(possibleIDs[other.Volume], other.Needle())
 			}
 		}
 		hasRows = true
 	}
 	if !hasRows && input.Err() == nil {
 		return nil, errors.New("the list has no file id")
+	}
+	for volume, needles := range possibleIDs {
+		// The first id of a volume lets the import delete its unlisted files, so a possible id is never the first.
+		if len(ids[volume]) > 0 {
+			ids[volume] = append(ids[volume], needles...)
+		}
 	}
 	return ids, input.Err()
 }

@@ -54,11 +54,8 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	if filter.collection, err = c.findCollection(ctx, s); err != nil {
 		return err
 	}
-	if filter.omitted, err = c.readOmittedFiles(listing.Settings); err != nil {
+	if err := c.readLists(&filter, listing.Settings); err != nil {
 		return err
-	}
-	if filter.candidates, err = c.readCandidates(listing.Settings); err != nil {
-		return MarkUsageError(fmt.Errorf("--candidates %s: %w", c.Candidates, err))
 	}
 	if err := filter.omitted.verifyIDs(ctx, &c.Connection, listing.Imports); err != nil {
 		return err
@@ -117,18 +114,37 @@ func (c *ListCommand) listNativeFiles(ctx context.Context, s *session, filter li
 	}
 }
 
-func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
-	files := newFileSet()
+// readLists sets the candidates, the omitted files and the signatures of filter.
+func (c *ListCommand) readLists(filter *listFilter, settings *protocol.ImportSettings) (err error) {
+	if filter.candidates, err = c.readCandidates(settings, &filter.signatures); err != nil {
+		return MarkUsageError(fmt.Errorf("--candidates %s: %w", c.Candidates, err))
+	}
+	filter.signatures.sortSignatures()
+	filter.omitted = newFileSet()
 	for _, path := range c.Except {
-		if err := files.addList(path, settings); err != nil {
-			return nil, MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
+		if err := filter.omitted.addList(path, settings, &filter.signatures); err != nil {
+			return MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
 		}
 	}
-	return files, nil
+	return nil
+}
+
+// searchRow adds or marks the files that findIDs may miss in a row whose first column is firstID.
+func (s *fileSet) searchRow(text string, firstID fileid.ID, settings *protocol.ImportSettings, signatures *signatureIndex) {
+	if column, rest, _ := strings.Cut(text, "\t"); column == firstID.String() {
+		text = rest
+	}
+	signatures.scanText(text)
+	for id := range findPossibleIDs(text) {
+		// The shared signature of a batch is not the one that ls prints.
+		if id.BatchCount > 1 && !settings.IsReserved(id.Volume) && (id.MAC != firstID.MAC || id.BatchIndex != firstID.BatchIndex) {
+			s.add(id, settings)
+		}
+	}
 }
 
 // addList adds the ids of every column. It refuses a line that does not start with an id, since its file would be listed as an orphan.
-func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err error) {
+func (s *fileSet) addList(path string, settings *protocol.ImportSettings, signatures *signatureIndex) (err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
@@ -151,6 +167,7 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 			}
 		}
 		s.add(id, settings)
+		s.searchRow(row.text, id, settings, signatures)
 		lastRow, lastID = row, id
 		for other := range findIDs(row.text) {
 			if other != id {

@@ -22,6 +22,8 @@ const orphanProcedure = `save the output of "smalti ls" (with the same --uncommi
 type listFilter struct {
 	// candidates is nil if every file is one.
 	candidates, omitted *fileSet
+	// signatures has those of the candidates. The ones that occur in an --except list are marked.
+	signatures signatureIndex
 	// collection is nil for all that are not reserved.
 	collection *string
 }
@@ -60,13 +62,20 @@ func (f listFilter) selectImports(ctx context.Context, s *session, imports []*pr
 }
 
 func (f listFilter) includesFile(id fileid.ID) bool {
-	return (f.candidates == nil || f.candidates.contains(id)) && !f.omitted.contains(id)
+	return (f.candidates == nil || f.candidates.contains(id)) && !f.omitted.contains(id) && !f.signatures.isMarked(id.MAC)
 }
 
-// newNeedleFilter returns includesFile for the keys of an imported volume. Calls for distinct volumes may be concurrent.
+// newNeedleFilter returns includesFile for the keys of an imported volume. It is called once for each volume, and the calls may be concurrent.
 func (f listFilter) newNeedleFilter(volume uint32) func(key uint64) bool {
 	slices.Sort(f.omitted.needleKeys[volume])
+	var markedKeys []uint64
 	if f.candidates != nil {
+		for index, key := range f.candidates.needleKeys[volume] {
+			if f.signatures.isMarked(getNeedleSignature(key, f.candidates.needleCookies[volume][index])) {
+				markedKeys = append(markedKeys, key)
+			}
+		}
+		slices.Sort(markedKeys)
 		slices.Sort(f.candidates.needleKeys[volume])
 	}
 	containsKey := func(files *fileSet, key uint64) bool {
@@ -74,7 +83,8 @@ func (f listFilter) newNeedleFilter(volume uint32) func(key uint64) bool {
 		return found
 	}
 	return func(key uint64) bool {
-		return (f.candidates == nil || containsKey(f.candidates, key)) && !containsKey(f.omitted, key)
+		_, isMarked := slices.BinarySearch(markedKeys, key)
+		return (f.candidates == nil || containsKey(f.candidates, key)) && !containsKey(f.omitted, key) && !isMarked
 	}
 }
 
@@ -105,8 +115,8 @@ func (c *ListCommand) checkListOrder() error {
 	return nil
 }
 
-// readCandidates returns the files in the first column of --candidates, or nil without that flag.
-func (c *ListCommand) readCandidates(settings *protocol.ImportSettings) (*fileSet, error) {
+// readCandidates returns the files in the first column of --candidates, or nil without that flag. With --except, it adds them to signatures.
+func (c *ListCommand) readCandidates(settings *protocol.ImportSettings, signatures *signatureIndex) (*fileSet, error) {
 	if c.Candidates == "" {
 		return nil, nil
 	}
@@ -122,6 +132,9 @@ func (c *ListCommand) readCandidates(settings *protocol.ImportSettings) (*fileSe
 			return nil, row.annotateError(err)
 		}
 		candidates.add(id, settings)
+		if len(c.Except) > 0 {
+			signatures.addID(id, settings)
+		}
 	}
 	return candidates, input.Err()
 }
