@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3xml"
@@ -38,7 +39,7 @@ func (r *request) parseDeleteCondition() (*schema.Condition, error) {
 	}
 	condition = cmp.Or(condition, &schema.Condition{})
 	if values := r.Header["X-Amz-If-Match-Last-Modified-Time"]; values != nil {
-		modifyTime, err := s3xml.ParseDate(values[0])
+		modifyTime, err := httpapi.ParseDate(values[0])
 		if err != nil {
 			return nil, s3error.InvalidArgument.Errorf("x-amz-if-match-last-modified-time is %q, expected an HTTP date", values[0])
 		}
@@ -58,14 +59,14 @@ func checkReadConditions(header http.Header, prefix string, object objects.Objec
 		}
 	}
 	if etags := header[prefix+"If-Match"]; etags != nil {
-		if !containsETag(etags, object, "") {
+		if !httpapi.ContainsETag(etags, object.FormatETag(), "") {
 			return objects.ErrPreconditionFailed
 		}
 	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Unmodified-Since"]); isValid && order > 0 {
 		return objects.ErrPreconditionFailed
 	}
 	if etags := header[prefix+"If-None-Match"]; etags != nil {
-		if containsETag(etags, object, "W/") {
+		if httpapi.ContainsETag(etags, object.FormatETag(), "W/") {
 			return errNotModified
 		}
 	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Modified-Since"]); isValid && order <= 0 {
@@ -74,22 +75,12 @@ func checkReadConditions(header http.Header, prefix string, object objects.Objec
 	return nil
 }
 
-// containsETag accepts ETags without quotes, as S3 does, and ignores weakPrefix.
-func containsETag(lists []string, object objects.Object, weakPrefix string) bool {
-	for item := range strings.SplitSeq(strings.Join(lists, ","), ",") {
-		if etag := s3xml.UnquoteETag(strings.TrimPrefix(strings.TrimSpace(item), weakPrefix)); etag == "*" || etag == object.FormatETag() {
-			return true
-		}
-	}
-	return false
-}
-
 // compareModifyTime compares the object's time with the date in a header.
 func compareModifyTime(object objects.Object, values []string) (order int, isValid bool) {
 	if values == nil {
 		return 0, false
 	}
-	date, err := s3xml.ParseDate(values[0])
+	date, err := httpapi.ParseDate(values[0])
 	return cmp.Compare(object.ModifyTimeMs/1000, date.Unix()), err == nil
 }
 

@@ -6,10 +6,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"net/http"
 	"strings"
-	"time"
 
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/api/s3/checksum"
 	"github.com/mosaic-lens/smalti/internal/api/s3/objects"
 	"github.com/mosaic-lens/smalti/internal/api/s3/s3error"
@@ -39,19 +38,6 @@ func UnquoteETag(etag string) string { return cmp.Or(strings.Trim(etag, `"`), et
 // ParseIfMatch returns Condition.IfMatch for a header or an element that is present. An empty etag matches
 // no object, whereas an empty Condition.IfMatch is no condition.
 func ParseIfMatch(etag string) string { return cmp.Or(UnquoteETag(etag), `""`) }
-
-// dateLayouts are the unambiguous forms that clients send instead of an HTTP date.
-var dateLayouts = []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", time.RFC3339}
-
-// ParseDate parses the date of a condition.
-func ParseDate(text string) (time.Time, error) {
-	for _, layout := range dateLayouts {
-		if date, err := time.Parse(layout, text); err == nil {
-			return date, nil
-		}
-	}
-	return http.ParseTime(text)
-}
 
 // DecodeLocationConstraint decodes a CreateBucketConfiguration, or an empty body.
 func DecodeLocationConstraint(source io.Reader) (string, error) {
@@ -102,7 +88,7 @@ func readCondition(e *element) *schema.Condition {
 		condition.Size = new(size.getNumber(63))
 	}
 	if timeElement := e.getChild("LastModifiedTime"); timeElement != nil {
-		modifyTime, err := ParseDate(timeElement.getToken())
+		modifyTime, err := httpapi.ParseDate(timeElement.getToken())
 		if err != nil {
 			e.recordError(s3error.MalformedXML, "LastModifiedTime is %.100q, expected an HTTP date", timeElement.text)
 		}
