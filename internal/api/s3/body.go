@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/api/s3/checksum"
@@ -55,9 +56,9 @@ func (r *request) openBody(maxSize int64, declared checksum.Declared) (reader *p
 		if source, err = r.decodeChunks(source, payloadHash, &expected); err != nil {
 			return nil, err
 		}
-	case r.Header["X-Amz-Trailer"] != nil && isPayloadDigest(payloadHash):
-		return nil, s3error.InvalidRequest.Errorf("x-amz-content-sha256 is %q, expected STREAMING-* in a request with x-amz-trailer", payloadHash)
-	case r.Header["X-Amz-Trailer"] != nil:
+	case r.declaresChunks() && isPayloadDigest(payloadHash):
+		return nil, s3error.InvalidRequest.Errorf("x-amz-content-sha256 is %q, expected STREAMING-* in a request with x-amz-trailer or an aws-chunked body", payloadHash)
+	case r.declaresChunks():
 		if source, err = r.decodeChunks(source, unsignedChunks, &expected); err != nil {
 			return nil, err
 		}
@@ -67,6 +68,14 @@ func (r *request) openBody(maxSize int64, declared checksum.Declared) (reader *p
 		}
 	}
 	return payload.NewReader(source, expected)
+}
+
+// declaresChunks reports whether a header other than x-amz-content-sha256 declares an aws-chunked body. Content-Encoding
+// alone does not, since a client may copy it from the metadata of an object, and a proxy may keep it after decoding.
+func (r *request) declaresChunks() bool {
+	codings, decodedSize := strings.Join(r.Header["Content-Encoding"], ","), r.Header.Get("X-Amz-Decoded-Content-Length")
+	return r.Header["X-Amz-Trailer"] != nil ||
+		decodedSize != "" && decodedSize != strconv.FormatInt(r.ContentLength, 10) && removeChunkedCoding(codings) != codings
 }
 
 // isPayloadDigest takes a value of x-amz-content-sha256.

@@ -135,10 +135,12 @@ func (r *request) setBucketTags() error {
 // checkExistence fails unless the request's bucket or object exists.
 func (r *request) checkExistence() (isPublic bool, err error) {
 	bucket, err := r.session.GetBucket(r.ctx, r.path.Bucket)
-	if err != nil || r.path.Key == "" {
+	if err != nil {
 		return false, err
 	}
-	_, err = r.session.GetObject(r.ctx, r.path)
+	if r.path.Key != "" {
+		_, err = r.session.GetObject(r.ctx, r.path)
+	}
 	return bucket.IsPublic, err
 }
 

@@ -73,6 +73,16 @@ func TestResponsesOmitTheChunkedEncoding(t *testing.T) {
 	}
 }
 
+func TestChunksAreDecodedWithoutAStreamingPayloadHash(t *testing.T) {
+	g := newBackend(t).newGateway()
+	headers := []string{"x-amz-content-sha256", "UNSIGNED-PAYLOAD", "Content-Encoding", "aws-chunked", "x-amz-decoded-content-length", "3"}
+	for _, body := range []string{"3\r\ncat\r\n0\r\n\r\n", "cat"} {
+		g.expectSuccess("PUT", "/photos/a", body, headers...)
+		g.expectContent("/photos/a", "cat")
+	}
+	g.expectCode("IncompleteBody", "PUT", "/photos/a", "2\r\nca\r\n0\r\n\r\n", headers...)
+}
+
 func TestOnlyTheLastPageOfAListingIsComplete(t *testing.T) {
 	g, expected := newBackend(t).newGateway(), []string{"p/x/1", "p/x/2", "p/xy/3"}
 	for _, key := range append([]string{"p/w", "p/y"}, expected...) {
