@@ -42,6 +42,7 @@ func TestUploads(t *testing.T) {
 		{"deleted file", func(t *testing.T, first, second gatewayClient) { checkDeletedFile(t, c, first, second) }},
 		{"orphans", func(t *testing.T, first, _ gatewayClient) { checkOrphans(t, c, first) }},
 		{"ignored headers", checkIgnoredHeaders},
+		{"excess bytes", checkExcessBytes},
 		{"class of an assign", func(t *testing.T, first, _ gatewayClient) { checkClassOfAssign(t, c, first) }},
 		{"video", checkInterruptedVideo},
 	} {

@@ -1,7 +1,9 @@
 package tus
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -63,6 +65,25 @@ func checkIgnoredHeaders(t *testing.T, g, _ gatewayClient) {
 		require.Contains(t, strings.ToLower(string(reply.body)), strings.ToLower(name))
 	}
 	require.Zero(t, g.describeUpload(target).getOffset())
+}
+
+func checkExcessBytes(t *testing.T, g, _ gatewayClient) {
+	sendChunked := func(target string, offset int, body []byte) int {
+		return g.sendRequest(http.MethodPatch, target, io.MultiReader(bytes.NewReader(body)), listPatchHeaders(offset)...).status
+	}
+	for _, size := range []int{3, 2 << 20} { // The second size is that of a whole part.
+		target, content := g.createUpload("", size), generateContent(size+1)
+		require.Equal(t, http.StatusRequestEntityTooLarge, sendChunked(target, 0, content))
+		reply := g.describeUpload(target)
+		require.Empty(t, reply.Get("Smalti-File-Id"))
+		offset := reply.getOffset()
+		require.Equal(t, http.StatusNoContent, sendChunked(target, offset, content[offset:size]))
+
+		g.expectPatch(http.StatusRequestEntityTooLarge, target, size, content[size:])
+		require.Equal(t, http.StatusRequestEntityTooLarge, sendChunked(target, size, content[size:]))
+		require.Equal(t, http.StatusNoContent, sendChunked(target, size, nil))
+		g.expectContent(g.expectPatch(http.StatusNoContent, target, size, nil).Get("Smalti-File-Id"), content[:size])
+	}
 }
 
 // checkClassOfAssign runs in a cluster without credentials.

@@ -22,6 +22,8 @@ type exchange struct {
 	// upload is nil until the store has read or created one.
 	upload    *schema.Upload
 	savedSize int64
+	// readSize counts the bytes that tusd has read from body, which include one past the Upload-Length.
+	readSize int64
 	// storeErr and bodyErr are the causes that tusd reports as status 500.
 	storeErr, bodyErr error
 }
@@ -40,10 +42,19 @@ func (e *exchange) recordError(err error) error {
 
 func (e *exchange) Read(buffer []byte) (int, error) {
 	count, err := e.body.Read(buffer)
+	e.readSize += int64(count)
 	if err != io.EOF { // A wrapped io.EOF is a truncation.
 		e.bodyErr = err
 	}
 	return count, err
+}
+
+// checkUnreadBody refuses the bytes of a PATCH at the end of a complete upload, which tusd accepts without reading them.
+func (e *exchange) checkUnreadBody() {
+	if e.status == http.StatusNoContent && getMethod(e.request) == http.MethodPatch && e.readSize == 0 && e.storeErr == nil &&
+		(e.request.ContentLength > 0 || e.request.ContentLength < 0 && skipBytes(e.body, 1)) {
+		e.storeErr = errLengthExceeded
+	}
 }
 
 func (e *exchange) Close() error                   { return nil }

@@ -123,6 +123,7 @@ func (h *Handler) ServeRequest(w http.ResponseWriter, r *http.Request) (err erro
 	e.body, forwarded.Body = blobapi.NewPacedBody(w, r), e
 	h.protocol.ServeHTTP(e, forwarded)
 	h.store.checkRefusedPatch(ctx, e)
+	e.checkUnreadBody()
 	if location := e.header.Get("Location"); e.status == http.StatusCreated {
 		e.header.Set("Location", adjustLocation(location, r, h.store.PublicAddress))
 	}

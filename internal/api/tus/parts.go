@@ -24,17 +24,26 @@ const (
 // WriteChunk saves source as parts. tusd ends source with io.EOF after any error, so a disconnect saves the rest too.
 // While memory permits, a part is received and saved during the save of the previous one.
 func (u *upload) WriteChunk(ctx context.Context, offset int64, source io.Reader) (int64, error) {
-	unreadSize := int64(u.row.Resumable.Length) - offset
+	maxSize := int64(u.row.Resumable.Length) - offset
+	unreadSize := maxSize
 	if bodySize := u.exchange.request.ContentLength; bodySize >= 0 {
 		unreadSize = min(unreadSize, bodySize)
 	}
 	previous := &partSave{done: make(chan struct{})}
 	close(previous.done)
+	var lengthErr error
 	for isLast := false; !isLast; {
 		reader := &partReader{source: source, buffers: u.store.Buffers, deadline: time.Now().Add(maxPartAge)}
 		part, current := u.store.Buffers.NewContent(-1), &partSave{done: make(chan struct{})}
 		readErr := fillPart(part, reader, unreadSize)
-		unreadSize -= int64(reader.size)
+		// The last part makes any later request finish the upload, so a body of unknown length must end before that is saved.
+		if unreadSize -= int64(reader.size); unreadSize == 0 && u.exchange.request.ContentLength < 0 {
+			if skipBytes(source, 1) || u.exchange.readSize > maxSize {
+				part.Release()
+				lengthErr = errLengthExceeded
+				break
+			}
+		}
 		go func(previous *partSave) {
 			defer close(current.done)
 			if current.err = u.savePart(part, previous); current.err == nil && !errors.Is(readErr, io.EOF) {
@@ -52,7 +61,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, source io.Reader)
 	if len(u.refusal.files) > 0 {
 		err = cmp.Or(u.checkRefusedParts(ctx, source), err)
 	}
-	return u.exchange.savedSize, u.exchange.recordError(err)
+	return u.exchange.savedSize, u.exchange.recordError(cmp.Or(lengthErr, err))
 }
 
 // fillPart starts a long part outside the Go heap. The smaller buffers from which it would otherwise

@@ -66,10 +66,34 @@ func (u *upload) checkRefusedParts(ctx context.Context, rest io.Reader) error {
 		defer reader.Close()
 		readers = append(readers, reader)
 	}
-	if !u.refusal.hasGap {
-		readers = append(readers, rest)
+	if u.refusal.hasGap {
+		rest = http.NoBody
 	}
-	return u.store.checkResentBytes(ctx, u.row.Id, int64(u.row.Offset), io.MultiReader(readers...))
+	return u.checkRefusedBytes(ctx, io.MultiReader(readers...), rest)
+}
+
+// checkRefusedBytes compares parts and then rest. An error of rest ends the body, but one of parts leaves received bytes uncompared.
+func (u *upload) checkRefusedBytes(ctx context.Context, parts, rest io.Reader) error {
+	reader := &errorRecorder{source: parts}
+	err := u.store.checkResentBytes(ctx, u.row.Id, int64(u.row.Offset), io.MultiReader(reader, rest))
+	if err == nil && reader.err != nil {
+		return errUncomparedContent
+	}
+	return err
+}
+
+// errorRecorder keeps the error of source, unless that is io.EOF.
+type errorRecorder struct {
+	source io.Reader
+	err    error
+}
+
+func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if err != nil && err != io.EOF {
+		r.err = err
+	}
+	return count, err
 }
 
 // checkResentBytes returns nil if sent, which starts at offset, equals the stored bytes in every block that it covers.

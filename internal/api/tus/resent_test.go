@@ -2,13 +2,17 @@ package tus
 
 import (
 	"context"
+	"io"
+	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
 )
 
 func TestComparisonIsNotRefusedAtTheMemoryLimit(t *testing.T) {
@@ -32,4 +36,11 @@ func TestComparisonIsNotRefusedAtTheMemoryLimit(t *testing.T) {
 		unreserve()
 		require.Zero(t, s.Buffers.GetUsedBytes())
 	})
+}
+
+func TestReadErrorInARefusedPartIsNotTheEndOfTheBody(t *testing.T) {
+	u := &upload{store: &store{}, row: &schema.Upload{Offset: 1}}
+	failing := iotest.ErrReader(io.ErrUnexpectedEOF)
+	require.ErrorIs(t, u.checkRefusedBytes(t.Context(), io.MultiReader(strings.NewReader("part"), failing), strings.NewReader("rest")), errUncomparedContent)
+	require.NoError(t, u.checkRefusedBytes(t.Context(), strings.NewReader("part"), failing))
 }

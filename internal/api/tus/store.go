@@ -32,6 +32,8 @@ const (
 
 var errNoSuchUpload = rpc.Errorf(rpc.NotFound, "the upload does not exist, has expired or was terminated")
 
+var errLengthExceeded = rpc.Errorf(rpc.TooLarge, "the content exceeds the Upload-Length")
+
 // store implements tusd.DataStore and tusd.TerminaterDataStore.
 type store struct {
 	Config
@@ -86,7 +88,7 @@ func convertStatus(result indexclient.Result) error {
 	case schema.Status_OFFSET_MISMATCH, schema.Status_ALREADY_FINISHED:
 		return rpc.Errorf(rpc.Conflict, "another request has advanced the upload to offset %d", result.Offset)
 	case schema.Status_LENGTH_EXCEEDED:
-		return rpc.Errorf(rpc.TooLarge, "the content exceeds the Upload-Length")
+		return errLengthExceeded
 	case schema.Status_LIMIT_EXCEEDED:
 		return rpc.Errorf(rpc.TooLarge, "the upload has %d parts, which is the limit: send at least %d bytes in each PATCH", schema.MaxResumablePartCount, minPartSize)
 	}
