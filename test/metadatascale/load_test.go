@@ -146,6 +146,11 @@ func (l *loader) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if *measuresBackup { // A cluster's first backup would call the simulated servers, which have no listener.
+		if err := l.apply(ctx, false, &metadata.RecordBackup{Record: &protocol.BackupRecord{VolumeCeiling: 1<<24 - 1, StartTimeUnix: 1}}); err != nil {
+			return err
+		}
+	}
 	var complete *metadata.ReportHeld
 	for first := uint32(1); first <= l.size.volumeCount; first += volumesPerGroup {
 		creations, grants, seals := &metadata.CreateVolumes{ExpectedNextVolume: first}, new(metadata.GrantKeyRanges), new(metadata.ChangeVolumes)
