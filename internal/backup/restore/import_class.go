@@ -18,35 +18,75 @@ func hasCorruptName(settings *protocol.Collection) bool {
 	return (err != nil || name != settings.Name) && !collection.IsReserved(settings.Name)
 }
 
-func (r *restore) listValidCollections() []*protocol.Collection {
-	return slices.DeleteFunc(slices.Clone(r.Manifest.Cluster.GetCollections()), hasCorruptName)
+// ListValidCollections returns the collections that a restore creates.
+func (s Source) ListValidCollections() []*protocol.Collection {
+	return slices.DeleteFunc(slices.Clone(s.Manifest.Cluster.GetCollections()), hasCorruptName)
+}
+
+// listCandidateCollections returns nil unless release 0.4.0 has overwritten the collection name of summary.
+// Otherwise it returns the collections that may be the true one, whose name has the same length.
+func (s Source) listCandidateCollections(summary *repository.VolumeSummary) []*protocol.Collection {
+	if summary.ImportSource == 0 || summary.Collection == "" {
+		return nil
+	}
+	valid := s.ListValidCollections()
+	if slices.ContainsFunc(valid, func(settings *protocol.Collection) bool { return settings.Name == summary.Collection }) {
+		return nil
+	}
+	return slices.DeleteFunc(valid, func(settings *protocol.Collection) bool { return len(settings.Name) != len(summary.Collection) })
+}
+
+// restoreCorruptImportPrivacy is restoreImportPrivacy for the imports whose name no collection has. Only their records have their
+// privacy, so one whose records are damaged is private if any candidate is.
+func (r *restore) restoreCorruptImportPrivacy(ctx context.Context) error {
+	for source, parts := range r.parts {
+		summary := parts[len(parts)-1]
+		candidates := r.listCandidateCollections(summary)
+		isKnown := slices.ContainsFunc(r.Manifest.Cluster.GetCollections(), func(settings *protocol.Collection) bool { return settings.Name == summary.Collection })
+		if isKnown || !slices.ContainsFunc(candidates, (*protocol.Collection).GetIsPrivate) {
+			continue
+		}
+		name := formatSubstituteName(source)
+		if len(candidates) == 1 {
+			name = candidates[0].Name
+		}
+		if err := r.reassignPrivateImport(ctx, source, name); err != nil {
+			return fmt.Errorf("keep the imported volume %d private: %w", source, err)
+		}
+	}
+	return nil
 }
 
 // reassignPrivateImports lists each of sources, which belong to a private collection with a corrupt name, in the collection that replaces it.
 func (r *restore) reassignPrivateImports(ctx context.Context, sources []uint32) error {
 	for _, source := range sources {
-		class := &protocol.VolumeClass{Collection: formatSubstituteName(source), IsPrivate: true}
-		if readState := r.importStates[source]; readState != nil {
-			if state, err := readState(); state != nil && state.Class != nil {
-				class = state.Class
-			} else if err != nil && !errors.Is(err, repository.ErrDamaged) {
-				return err
-			}
-		}
-		if err := r.ensureImportCollection(ctx, source, class); err != nil {
+		if err := r.reassignPrivateImport(ctx, source, formatSubstituteName(source)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// reassignPrivateImport lists source in the collection of its state or, without one, in the private collection defaultName.
+func (r *restore) reassignPrivateImport(ctx context.Context, source uint32, defaultName string) error {
+	class := &protocol.VolumeClass{Collection: defaultName, IsPrivate: true}
+	if readState := r.importStates[source]; readState != nil {
+		if state, err := readState(); state != nil && state.Class != nil {
+			class = state.Class
+		} else if err != nil && !errors.Is(err, repository.ErrDamaged) {
+			return err
+		}
+	}
+	return r.ensureImportCollection(ctx, source, class)
+}
+
 // resolveImportClass applies collection.Set.ResolveImportClass. If that fails, the class names a substitute collection.
-func (r *restore) resolveImportClass(state *protocol.ImportState, parts []*repository.VolumeSummary) collection.Class {
+func (s Source) resolveImportClass(state *protocol.ImportState, parts []*repository.VolumeSummary) collection.Class {
 	var classes []collection.Class
 	for _, part := range parts {
 		classes = append(classes, collection.Class{Collection: part.Collection, IsPrivate: state.Class.GetIsPrivate()})
 	}
-	class, isResolved := (*collection.Set)(nil).Merge(r.listValidCollections()...).ResolveImportClass(state.Class, classes...)
+	class, isResolved := (*collection.Set)(nil).Merge(s.ListValidCollections()...).ResolveImportClass(state.Class, classes...)
 	if !isResolved {
 		class.Collection = formatSubstituteName(state.Source)
 	}

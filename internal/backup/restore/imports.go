@@ -46,7 +46,7 @@ func (r *restore) restoreImportPrivacy(ctx context.Context) error {
 			return fmt.Errorf("keep the imported volumes of the collection %q private: %w", settings.Name, err)
 		}
 	}
-	return nil
+	return r.restoreCorruptImportPrivacy(ctx)
 }
 
 // addImportedVolumes changes nothing in a repetition, since a change of a collection needs most volume servers.

@@ -263,7 +263,7 @@ func (r *restore) begin(ctx context.Context, cluster *protocol.ClusterDescriptio
 	if cluster.RestoreId == r.Manifest.RunId {
 		return load, nil
 	}
-	for _, settings := range r.listValidCollections() {
+	for _, settings := range r.ListValidCollections() {
 		if err := r.configureCollection(ctx, cluster, settings); err != nil {
 			return nil, fmt.Errorf("restore the collection %q: %w", settings.Name, err)
 		}

@@ -78,7 +78,7 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * u.SegmentConcurrency)
 	for _, summary := range u.Manifest.Volumes {
-		if collection.IsReserved(summary.Collection) || u.listed[summary.Volume] == nil && !slices.Contains(u.Collections, summary.Collection) {
+		if collection.IsReserved(summary.Collection) || u.listed[summary.Volume] == nil && !u.mayBeInSelectedCollection(summary) {
 			continue
 		}
 		u.Counters.VolumeCount.Add(1)
@@ -91,6 +91,33 @@ func Undelete(ctx context.Context, config UndeleteConfig) (err error) {
 		return err
 	}
 	return cmp.Or(u.undeleteObjects(ctx), u.failures.Join("are damaged or unreadable, so some of their files were not saved"))
+}
+
+func (u *undelete) mayBeInSelectedCollection(summary *repository.VolumeSummary) bool {
+	isSelected := func(settings *protocol.Collection) bool { return slices.Contains(u.Collections, settings.Name) }
+	return slices.Contains(u.Collections, summary.Collection) || slices.ContainsFunc(u.listCandidateCollections(summary), isSelected)
+}
+
+// repairClass replaces a collection name in description that release 0.4.0 has overwritten. If the backup cannot derive
+// the true one, it takes that of the cluster, which the finalize or a pass may have repaired. isAmbiguous is set for a substitute.
+func (u *undelete) repairClass(ctx context.Context, summary *repository.VolumeSummary, description *protocol.VolumeDescription) (isAmbiguous bool, _ error) {
+	candidates, source := u.listCandidateCollections(summary), summary.ImportSource
+	if len(candidates) == 0 {
+		return false, nil
+	}
+	description.Class = u.resolveImportClass(&protocol.ImportState{Source: source, Class: description.Class}, u.parts[source]).Encode()
+	if description.Class.GetCollection() != formatSubstituteName(source) {
+		return false, nil
+	}
+	imported, err := clusterclient.Call(ctx, u.Cluster, protocol.LookupImport, &protocol.LookupImportRequest{Source: source, ReadsArchives: true})
+	current := imported.GetState().GetClass()
+	if slices.ContainsFunc(candidates, func(settings *protocol.Collection) bool {
+		return settings.Name == current.GetCollection() && settings.IsPrivate == description.Class.IsPrivate
+	}) {
+		description.Class.Collection = current.Collection
+		return false, nil
+	}
+	return true, err
 }
 
 // listDeletedKeys returns the stored files of volume that were deleted after u.Since, or may have been.
@@ -119,8 +146,12 @@ func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.Volum
 	if err != nil {
 		return err
 	}
+	isAmbiguous, err := u.repairClass(ctx, summary, volume.Description)
+	if err != nil {
+		return err
+	}
 	keys, err := u.listDeletedKeys(ctx, volume)
-	if !slices.Contains(u.Collections, summary.Collection) {
+	if !slices.Contains(u.Collections, volume.Description.Class.GetCollection()) && (!isAmbiguous || !u.mayBeInSelectedCollection(summary)) {
 		keys = keys.Intersect(u.listed[summary.Volume])
 	}
 	if err != nil || keys.Count() == 0 {
@@ -129,6 +160,14 @@ func (u *undelete) undeleteVolume(ctx context.Context, summary *repository.Volum
 	oldIDs, err := u.listOldIDs(ctx, volume, keys)
 	if err != nil {
 		return err
+	}
+	hasName := func(settings *protocol.Collection) bool {
+		return settings.Name == volume.Description.Class.GetCollection()
+	}
+	if isAmbiguous && len(oldIDs) > 0 && !slices.ContainsFunc(u.cluster.Collections, hasName) {
+		u.failures.Add(summary.Volume, fmt.Errorf("release 0.4.0 has overwritten the name of its collection; create the collection %q for its files, with the same privacy, and repeat the command",
+			volume.Description.Class.GetCollection()))
+		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, segment := range volume.Segments {

@@ -205,7 +205,7 @@ func (c *RestoreCommand) selectAccessKeys(source restore.Source) (selected []*sc
 // selectReadKeys returns the keys of the collections that --read-keys names, by name, and prints the other private collections.
 func (c *RestoreCommand) selectReadKeys(source restore.Source) (map[string]string, error) {
 	selected := map[string]string{}
-	for _, settings := range source.Manifest.Cluster.GetCollections() {
+	for _, settings := range source.ListValidCollections() {
 		if settings.IsPrivate && slices.Contains(c.ReadKeys, settings.Name) {
 			selected[settings.Name] = settings.ReadKey
 		} else if settings.IsPrivate {
