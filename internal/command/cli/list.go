@@ -92,7 +92,7 @@ func (c *ListCommand) listNativeFiles(ctx context.Context, s *session, filter li
 	}
 	var text []byte
 	for request := (&protocol.ListFilesRequest{OmitsHeldFiles: c.WithoutHolder, Collection: filter.collection}); ; text = text[:0] {
-		page, err := callProcedure(ctx, s, procedure, request)
+		page, err := gaps.fetchPage(ctx, s, procedure, request)
 		if err != nil {
 			return err
 		}

@@ -1,15 +1,31 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // listGaps is the set of reasons why the output of ls may lack files, or have deleted ones.
 type listGaps map[string]bool
+
+// confirmationTimeout covers several heartbeats, with which new replicas confirm a volume that precedes a restart of the metadata majority.
+const confirmationTimeout = 5 * time.Second
+
+// fetchPage repeats the call for up to confirmationTimeout while its page awaits a confirmation, unless the list already has a gap.
+func (g listGaps) fetchPage(ctx context.Context, s *session, procedure listProcedure, request *protocol.ListFilesRequest) (*protocol.ListFilesResponse, error) {
+	for deadline := time.Now().Add(confirmationTimeout); ; {
+		page, err := callProcedure(ctx, s, procedure, request)
+		if err != nil || !page.AwaitsConfirmation || len(g) > 0 || time.Now().After(deadline) || !async.Sleep(ctx, async.TickInterval) {
+			return page, err
+		}
+	}
+}
 
 // addReason prints reason to standard error, once.
 func (g listGaps) addReason(reason string) {
