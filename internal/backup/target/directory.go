@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
@@ -194,10 +195,10 @@ func (d directory) List(ctx context.Context, prefix string, visit func(name stri
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			break
 		}
-		if name := prefix + entry.Name(); d.isDirectory(name, entry) {
-			err = d.List(ctx, name+"/", visit)
-		} else {
+		if name := prefix + entry.Name(); !d.isDirectory(name, entry) {
 			err = visit(name)
+		} else if prefix == "" || strings.Trim(entry.Name(), "0123456789") == "" { // Others, such as lost+found, may be unreadable.
+			err = d.List(ctx, name+"/", visit)
 		}
 	}
 	return err

@@ -36,3 +36,20 @@ func TestDirectoryFollowsAndKeepsSymbolicLinks(t *testing.T) {
 		require.NotErrorIs(t, err, fs.ErrNotExist)
 	}
 }
+
+func TestListEntersNoForeignDirectory(t *testing.T) {
+	root := t.TempDir()
+	objects := Directory(root)
+	require.NoError(t, objects.Put(t.Context(), "data/1/2/object", nil))
+	for _, name := range []string{"data/lost+found", "data/1/.snapshot"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, name), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name, "file"), nil, 0o600))
+	}
+	require.NoError(t, os.Mkdir(filepath.Join(root, "data/1/2/lost+found"), 0)) // Only root can list it.
+	var names []string
+	require.NoError(t, objects.List(t.Context(), "data/", func(name string) error {
+		names = append(names, name)
+		return nil
+	}))
+	require.Equal(t, []string{"data/1/2/object"}, names)
+}

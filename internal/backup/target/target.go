@@ -18,7 +18,7 @@ var ErrFull = errors.New("the backup target is full")
 // ErrUnavailable means that the location no longer leads to the target. It says nothing about any object.
 var ErrUnavailable = errors.New("the backup target is unavailable")
 
-// Target is a set of objects. Their names are paths with "/". It is safe for concurrent use.
+// Target is a set of objects. Their names are paths with "/", whose elements are numbers, apart from the first and the last. It is safe for concurrent use.
 type Target interface {
 	// Put stores an object atomically and durably. It does not retain content.
 	Put(ctx context.Context, name string, content []byte) error
