@@ -19,6 +19,9 @@ Two of three fixed servers: the loss of two servers would stop all writes. Any t
 
 **Failed attempts.** Checking a log that is still empty: running gateways then halted a newly restored index, which the system simulation found. Sending the position after the reply, and taking silence for agreement: a model's review showed that both miss rollbacks.
 
+**Regressions,** which a model tester found before a release had them. A full disk could not create the position's file, so deletes failed; each disk now allocates it in advance. Two host names of one machine counted as two domains.
+A dead rack stayed a witness after its repair, so the loss of a second one stopped all writes; a silent server without replicas now counts only for a restart. The advice named only a drain, which a cluster of three servers refuses.
+
 **No fix is possible** if no disk or process that is present has the position. These two executions leave the same bytes on every disk that is present:
 
 1. A gateway uploads the file of a PUT. Before it sends the command, the site loses power. The minority of the index nodes and one witness stay down, and another witness returns on an empty disk.
@@ -31,4 +34,4 @@ The first must serve without the object, and no node can tell the second from it
 **Cost.** About 35 bytes in each request and result. Each write waits for one or two more syncs, and while writes arrive, one disk of each of three volume servers syncs continuously.
 In three alternating runs of 1,000 sequential PUTs of 4 KiB to `smalti dev`, on four busy cores, the medians were 11.6, 13.2 and 13.8 ms before, and 13.4, 14.3 and 13.6 ms after. Hard disks were not measured.
 While the volume servers of each zone were paused or had syncs of 2 s, and after the kill of a zone, none of 1,100 PUTs failed, and the longest took 77 ms.
-Deletes, empty objects and changes of buckets and keys now need two witnesses too. An index node that starts while the metadata is down answers no write. Two silent witnesses in different domains block a restart of a majority.
+Deletes, empty objects and changes of buckets and keys now need two witnesses too. An index node that starts while the metadata is down answers no write, and a volume server that does so is no witness, since its disks are not admitted. Two silent witnesses in different domains block a restart of a majority.

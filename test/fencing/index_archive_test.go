@@ -18,6 +18,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/index/archive"
 	"github.com/mosaic-lens/smalti/internal/index/clusterfiles"
 	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
 
 // The archiver saves a new checkpoint, and reports its lag, by this listing.
@@ -160,5 +162,56 @@ func TestSilentServerWitnessesTheIndexUntilAnOperatorGivesItUp(t *testing.T) {
 func TestIndexHasNoWitnessesBeforeClusterVersion5(t *testing.T) {
 	simulateBootstrap(t, 1, threeServers, newCluster3Bootstrap(t), func(c *cluster, _ []*server) {
 		require.Empty(c.t, c.listIndexWitnesses())
+	})
+}
+
+func TestFirstIndexPositionsNeedNoSpace(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		time.Sleep(2 * time.Second)
+		readSize := func() int {
+			content, err := vfs.ReadFile(servers[0].mounts.ListDisks()[0], "/data/index-history")
+			require.NoError(c.t, err)
+			return len(content)
+		}
+		size := readSize()
+		c.restartAll(c.powerOffAll())
+		servers = c.listServers()
+		time.Sleep(2 * time.Second)
+		client := c.peers.Client(servers[0].address)
+		stored, err := protocol.ExchangeIndexPosition.Call(c.t.Context(), client, new(protocol.IndexPositionOffer))
+		require.NoError(c.t, err)
+		require.Nil(c.t, stored.Position)
+		for length := range uint64(3) {
+			_, err := protocol.ExchangeIndexPosition.Call(c.t.Context(), client, &protocol.IndexPositionOffer{Position: &history.Position{Incarnation: 1, Era: 1, Length: length + 1}})
+			require.NoError(c.t, err)
+			require.Equal(c.t, size, readSize())
+		}
+	})
+}
+
+func TestServerThatRepairHasEmptiedWitnessesOnlyRestarts(t *testing.T) {
+	shortenGracePeriod := func(config *metaserver.Config) { config.RepairGracePeriod = 5 * time.Second }
+	simulateWith(t, 1, []int{1, 1, 1, 1}, options{bootstrap: metaserver.Bootstrap, editMetadataConfig: shortenGracePeriod}, func(c *cluster, servers []*server) {
+		all := c.listIndexWitnesses()
+		c.powerOff(servers[3])
+		time.Sleep(2 * time.Minute)
+		require.Equal(c.t, all[:3], c.listIndexWitnesses())
+		listed, err := protocol.ListIndexWitnesses.Call(c.t.Context(), c.peers.Client(c.metadataAddresses[0]), new(protocol.Empty))
+		require.NoError(c.t, err)
+		require.Equal(c.t, all, replicaset.Witnesses(listed.FormerDomainsByAddress).ListAddresses())
+	})
+}
+
+func TestIndexWitnessesOnOneMachineShareADomain(t *testing.T) {
+	nameHosts := func(config *volumeserver.Config) {
+		config.Host, config.MachineID = config.Address, max(2, uint64(config.Address[1]-'0'))
+	}
+	simulateWith(t, 1, []int{1, 1, 1, 1}, options{bootstrap: metaserver.Bootstrap, editServerConfig: nameHosts}, func(c *cluster, _ []*server) {
+		time.Sleep(10 * time.Second)
+		listed, err := protocol.ListIndexWitnesses.Call(c.t.Context(), c.peers.Client(c.metadataAddresses[0]), new(protocol.Empty))
+		require.NoError(c.t, err)
+		witnesses := replicaset.Witnesses(listed.DomainsByAddress)
+		require.False(c.t, witnesses.HasQuorum([]string{"v1:1", "v2:1"}))
+		require.True(c.t, witnesses.HasQuorum([]string{"v1:1", "v3:1"}))
 	})
 }

@@ -26,7 +26,7 @@ type volumeWitnesses struct {
 	registers [6]history.PositionRegister
 	// isDown fails every exchange, and isSilent makes those of one witness time out.
 	isDown              atomic.Bool
-	isSilent, isDrained [6]atomic.Bool
+	isSilent, isDrained, isEmptied [6]atomic.Bool
 	// syncDelay precedes the effect of an offer.
 	syncDelay atomic.Int64
 }
@@ -35,14 +35,16 @@ func (*volumeWitnesses) ListAddresses(context.Context) ([]string, error) {
 	return witnessAddresses, nil
 }
 
-func (w *volumeWitnesses) ListWitnesses(context.Context) (replicaset.Witnesses, error) {
-	witnesses := replicaset.Witnesses{}
+func (w *volumeWitnesses) ListWitnesses(context.Context) (current, former replicaset.Witnesses, _ error) {
+	current, former = replicaset.Witnesses{}, replicaset.Witnesses{}
 	for index, address := range witnessAddresses {
 		if !w.isDrained[index].Load() {
-			witnesses[address] = uint32(index % 3)
+			if former[address] = uint32(index % 3); !w.isEmptied[index].Load() {
+				current[address] = former[address]
+			}
 		}
 	}
-	return witnesses, nil
+	return current, former, nil
 }
 
 func (w *volumeWitnesses) ExchangePosition(ctx context.Context, address string, offered *history.Position, replacedEra uint64) (*history.Position, error) {
@@ -158,6 +160,7 @@ func TestRestartedIndexWaitsForSilentWitnesses(t *testing.T) {
 			disks = s.copyDisks()
 		}
 		witnesses.setSilentServers(0, 1)
+		witnesses.isEmptied[1].Store(isRolledBack) // Repair does not end the wait.
 		s.restartOnDisks(disks)
 		s.storage.setFaults(storageFaults{})
 		s.requireRefusal(10 * time.Second)

@@ -122,12 +122,15 @@ func (x *IndexPosition) GetPosition() *history.Position {
 	return nil
 }
 
-// IndexWitnesses is a replicaset.Witnesses. It is empty before cluster version 5.
+// IndexWitnesses has two values of replicaset.Witnesses. They are empty before cluster version 5.
 type IndexWitnesses struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	DomainsByAddress map[string]uint32      `protobuf:"bytes,1,rep,name=domains_by_address,json=domainsByAddress,proto3" json:"domains_by_address,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The witnesses of new writes.
+	DomainsByAddress map[string]uint32 `protobuf:"bytes,1,rep,name=domains_by_address,json=domainsByAddress,proto3" json:"domains_by_address,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Empty unless that selection omits silent servers which repair has emptied. A restart then needs a quorum of this one too, which includes them.
+	FormerDomainsByAddress map[string]uint32 `protobuf:"bytes,2,rep,name=former_domains_by_address,json=formerDomainsByAddress,proto3" json:"former_domains_by_address,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *IndexWitnesses) Reset() {
@@ -167,6 +170,13 @@ func (x *IndexWitnesses) GetDomainsByAddress() map[string]uint32 {
 	return nil
 }
 
+func (x *IndexWitnesses) GetFormerDomainsByAddress() map[string]uint32 {
+	if x != nil {
+		return x.FormerDomainsByAddress
+	}
+	return nil
+}
+
 var File_internal_cluster_protocol_index_position_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_index_position_proto_rawDesc = "" +
@@ -176,10 +186,14 @@ const file_internal_cluster_protocol_index_position_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\freplaced_era\x18\x02 \x01(\x06R\vreplacedEra\"E\n" +
 	"\rIndexPosition\x124\n" +
-	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\"\xba\x01\n" +
+	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\"\xfd\x02\n" +
 	"\x0eIndexWitnesses\x12c\n" +
-	"\x12domains_by_address\x18\x01 \x03(\v25.smalti.protocol.IndexWitnesses.DomainsByAddressEntryR\x10domainsByAddress\x1aC\n" +
+	"\x12domains_by_address\x18\x01 \x03(\v25.smalti.protocol.IndexWitnesses.DomainsByAddressEntryR\x10domainsByAddress\x12v\n" +
+	"\x19former_domains_by_address\x18\x02 \x03(\v2;.smalti.protocol.IndexWitnesses.FormerDomainsByAddressEntryR\x16formerDomainsByAddress\x1aC\n" +
 	"\x15DomainsByAddressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aI\n" +
+	"\x1bFormerDomainsByAddressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
@@ -195,23 +209,25 @@ func file_internal_cluster_protocol_index_position_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_index_position_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_index_position_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_protocol_index_position_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_protocol_index_position_proto_goTypes = []any{
 	(*IndexPositionOffer)(nil), // 0: smalti.protocol.IndexPositionOffer
 	(*IndexPosition)(nil),      // 1: smalti.protocol.IndexPosition
 	(*IndexWitnesses)(nil),     // 2: smalti.protocol.IndexWitnesses
 	nil,                        // 3: smalti.protocol.IndexWitnesses.DomainsByAddressEntry
-	(*history.Position)(nil),   // 4: smalti.history.Position
+	nil,                        // 4: smalti.protocol.IndexWitnesses.FormerDomainsByAddressEntry
+	(*history.Position)(nil),   // 5: smalti.history.Position
 }
 var file_internal_cluster_protocol_index_position_proto_depIdxs = []int32{
-	4, // 0: smalti.protocol.IndexPositionOffer.position:type_name -> smalti.history.Position
-	4, // 1: smalti.protocol.IndexPosition.position:type_name -> smalti.history.Position
+	5, // 0: smalti.protocol.IndexPositionOffer.position:type_name -> smalti.history.Position
+	5, // 1: smalti.protocol.IndexPosition.position:type_name -> smalti.history.Position
 	3, // 2: smalti.protocol.IndexWitnesses.domains_by_address:type_name -> smalti.protocol.IndexWitnesses.DomainsByAddressEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: smalti.protocol.IndexWitnesses.former_domains_by_address:type_name -> smalti.protocol.IndexWitnesses.FormerDomainsByAddressEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_index_position_proto_init() }
@@ -225,7 +241,7 @@ func file_internal_cluster_protocol_index_position_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_index_position_proto_rawDesc), len(file_internal_cluster_protocol_index_position_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

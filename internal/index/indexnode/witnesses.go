@@ -35,8 +35,8 @@ const (
 type Witnesses interface {
 	// ListAddresses returns all volume servers.
 	ListAddresses(context.Context) ([]string, error)
-	// ListWitnesses returns the servers that count for a quorum. Its result is current.
-	ListWitnesses(context.Context) (replicaset.Witnesses, error)
+	// ListWitnesses is linearizable. It returns the witnesses of new writes, and those that a restart must consult too, if any.
+	ListWitnesses(context.Context) (current, former replicaset.Witnesses, _ error)
 	// ExchangePosition calls history.PositionRegister.Exchange at address. A result in the era of offered is durable.
 	ExchangePosition(ctx context.Context, address string, offered *history.Position, replacedEra uint64) (*history.Position, error)
 }
@@ -51,20 +51,20 @@ type positionPublisher struct {
 	lastQuorum atomic.Pointer[[]string]
 }
 
-func (r *replica) refreshWitnesses(ctx context.Context) (replicaset.Witnesses, error) {
+func (r *replica) refreshWitnesses(ctx context.Context) (current, former replicaset.Witnesses, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	witnesses, err := r.node.config.Witnesses.ListWitnesses(ctx)
+	current, former, err = r.node.config.Witnesses.ListWitnesses(ctx)
 	if err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "list the volume servers that witness the index: %v", err)
+		return nil, nil, rpc.Errorf(rpc.Unavailable, "list the volume servers that witness the index: %v", err)
 	}
-	r.publisher.witnesses.Store(&witnesses)
-	return witnesses, nil
+	r.publisher.witnesses.Store(&current)
+	return current, former, nil
 }
 
 func (r *replica) refreshWitnessesPeriodically(ctx context.Context) error {
 	for isRunning := true; isRunning; isRunning = async.SleepUntilTick(ctx, witnessListInterval) {
-		_, _ = r.refreshWitnesses(ctx) // A write that lacks a list repeats this, and reports the error.
+		_, _, _ = r.refreshWitnesses(ctx) // A write that lacks a list repeats this, and reports the error.
 	}
 	return nil
 }
@@ -76,17 +76,17 @@ func (r *replica) compareWithWitnesses(ctx context.Context) error {
 	if servers == nil || r.log.History().GetPosition() == nil { // No position is that of a new or restored index.
 		return nil
 	}
-	witnesses, err := r.refreshWitnesses(ctx)
+	current, former, err := r.refreshWitnesses(ctx)
 	if err != nil {
 		return err
 	}
 	callCtx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
-	addresses, err := servers.ListAddresses(callCtx) // These include the former witnesses.
+	addresses, err := servers.ListAddresses(callCtx) // Any server may have been a witness.
 	if err != nil {
 		return fmt.Errorf("list the volume servers: %w", err)
 	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, witnesses.ListAddresses()))))
+	addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, current.ListAddresses(), former.ListAddresses()))))
 	callCtx, cancel = context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
 	positions, failures := make([]*history.Position, len(addresses)), make([]error, len(addresses))
@@ -100,13 +100,15 @@ func (r *replica) compareWithWitnesses(ctx context.Context) error {
 		if err := r.checkWitnessedPosition(ctx, witnessDescription, positions[index]); err != nil {
 			return err
 		}
-		if _, isWitness := witnesses[address]; isWitness && failures[index] != nil {
+		_, isCurrent := current[address]
+		if _, isFormer := former[address]; (isCurrent || isFormer) && failures[index] != nil {
 			silentAddresses = append(silentAddresses, address)
 		}
 	}
-	if witnesses.MayHideWrite(silentAddresses) {
+	if current.MayHideWrite(silentAddresses) || former.MayHideWrite(silentAddresses) {
 		return fmt.Errorf(`only the volume servers %s may know its last writes, and they do not answer; `+
-			`start them or, if they are lost, run "smalti admin drain SERVER --no-wait"`, strings.Join(silentAddresses, " "))
+			`start them or, if they are lost, run "smalti admin drain SERVER --no-wait"; if that has no target, declare their loss (docs/loss.md)`,
+			strings.Join(silentAddresses, " "))
 	}
 	return nil
 }
@@ -166,7 +168,8 @@ func (r *replica) getWitnesses(ctx context.Context) (replicaset.Witnesses, error
 	if listed := r.publisher.witnesses.Load(); listed != nil {
 		return *listed, nil
 	}
-	return r.refreshWitnesses(ctx)
+	current, _, err := r.refreshWitnesses(ctx)
+	return current, err
 }
 
 func (r *replica) publishPosition(ctx context.Context) error {

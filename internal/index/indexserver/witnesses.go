@@ -20,12 +20,12 @@ func (v volumeServers) ListAddresses(ctx context.Context) ([]string, error) {
 	return servers.GetAddresses(), err
 }
 
-func (v volumeServers) ListWitnesses(ctx context.Context) (replicaset.Witnesses, error) {
+func (v volumeServers) ListWitnesses(ctx context.Context) (current, former replicaset.Witnesses, _ error) {
 	listed, err := protocol.ListIndexWitnesses.CallAny(ctx, v.metadata, new(protocol.Empty))
 	if rpc.CodeOf(err) == rpc.Unimplemented { // A node of release 0.4.0 precludes cluster version 5.
-		return replicaset.Witnesses{}, nil
+		return nil, nil, nil
 	}
-	return listed.GetDomainsByAddress(), err
+	return listed.GetDomainsByAddress(), listed.GetFormerDomainsByAddress(), err
 }
 
 func (v volumeServers) ExchangePosition(ctx context.Context, address string, offered *history.Position, replacedEra uint64) (*history.Position, error) {

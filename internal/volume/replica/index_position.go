@@ -99,6 +99,7 @@ func (m *Manager) waitForIndexPositionSync(ctx context.Context, disks []*Disk) e
 // runIndexPositionSyncs keeps m.indexPosition on d. All offers that arrive during a sync share the next one.
 func (m *Manager) runIndexPositionSyncs(ctx context.Context, d *Disk) {
 	var lastErr error
+	isAllocated := false
 	for d.Err() == nil {
 		select {
 		case <-d.wakeIndexPositionSyncs:
@@ -106,8 +107,13 @@ func (m *Manager) runIndexPositionSyncs(ctx context.Context, d *Disk) {
 		case <-ctx.Done():
 			return
 		}
+		if m.config.Version.Get() < version.Cluster5 {
+			continue
+		}
+		// Any server may become a witness. The disk's guard reports an error other than a lack of space.
+		isAllocated = isAllocated || d.catalog.AllocateIndexPosition() == nil
 		position := m.indexPosition.GetStored()
-		if position == nil || m.config.Version.Get() < version.Cluster5 {
+		if position == nil {
 			continue
 		}
 		err := d.catalog.SyncIndexPosition(position)
