@@ -21,6 +21,7 @@ Two of three fixed servers: the loss of two servers would stop all writes. Any t
 
 **Regressions,** which a model tester found before a release had them. A full disk could not create the position's file, so deletes failed; each disk now allocates it in advance. Two host names of one machine counted as two domains.
 A dead rack stayed a witness after its repair, so the loss of a second one stopped all writes; a silent server without replicas now counts only for a restart. The advice named only a drain, which a cluster of three servers refuses.
+A server answered the comparison while the disk with its last position was still being opened; it now counts as silent until then.
 
 **No fix is possible** if no disk or process that is present has the position. These two executions leave the same bytes on every disk that is present:
 

@@ -215,3 +215,31 @@ func TestIndexWitnessesOnOneMachineShareADomain(t *testing.T) {
 		require.True(c.t, witnesses.HasQuorum([]string{"v1:1", "v3:1"}))
 	})
 }
+
+func TestServerReportsNoIndexPositionWhileADiskOpens(t *testing.T) {
+	for _, delay := range []time.Duration{25 * time.Second, 2 * time.Minute} { // The longer one counts as a hang.
+		simulate(t, 1, []int{2, 1, 1}, func(c *cluster, servers []*server) {
+			exchangePosition := func(offered *history.Position) (*protocol.IndexPosition, error) {
+				return protocol.ExchangeIndexPosition.Call(c.t.Context(), c.peers.Client(servers[0].address), &protocol.IndexPositionOffer{Position: offered})
+			}
+			_, err := exchangePosition(&history.Position{Incarnation: 1, Era: 1, Length: 7})
+			require.NoError(c.t, err)
+			disks, openTime := c.powerOff(servers[0]), time.Now().Add(delay)
+			for _, device := range disks {
+				if content, _ := vfs.ReadFile(device, "/data/index-history"); len(bytes.Trim(content, "\x00")) > 0 {
+					device.SetHook(func(vfs.Operation, string) error {
+						time.Sleep(time.Until(openTime))
+						return nil
+					})
+					break
+				}
+			}
+			c.start(servers[0].address, disks...)
+			c.waitUntil("the server reports the position", func() bool {
+				stored, err := exchangePosition(nil)
+				require.True(c.t, err != nil || stored.Position.GetLength() == 7, "the position is outdated")
+				return err == nil
+			})
+		})
+	}
+}

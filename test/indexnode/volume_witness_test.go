@@ -25,7 +25,7 @@ var witnessAddresses = []string{"v0", "v1", "v2", "v3", "v4", "v5"}
 type volumeWitnesses struct {
 	registers [6]history.PositionRegister
 	// isDown fails every exchange, and isSilent makes those of one witness time out.
-	isDown              atomic.Bool
+	isDown                         atomic.Bool
 	isSilent, isDrained, isEmptied [6]atomic.Bool
 	// syncDelay precedes the effect of an offer.
 	syncDelay atomic.Int64

@@ -65,6 +65,8 @@ type directory struct {
 	abandonedGuards []*diskguard.Guard
 	// wasHung is directoryRecord.IsHung from an earlier process, until the directory opens.
 	wasHung bool
+	// isErrFromHang is set if a call was hung when err occurred.
+	isErrFromHang bool
 }
 
 // run keeps the disk open until ctx ends, and returns the error of closing it then.
@@ -266,6 +268,7 @@ func (d *directory) setError(err error) {
 	defer d.set.mutex.Unlock()
 	if !errors.Is(err, errNotInitialized) && (d.err == nil || d.err.Error() != err.Error()) {
 		d.set.options.Logger.Error("disk is out of service", "disk", d.path, "error", err)
+		d.isErrFromHang = isHung(d.attemptGuard)
 	}
 	d.disk, d.err = nil, err
 	d.set.changed.Notify()

@@ -197,6 +197,15 @@ func (s *Set) ListDisks() (disks []*storage.Disk) {
 	return disks
 }
 
+// HasOpeningDisk reports whether this process has yet to read a directory that is slow or hung, and has returned no error.
+func (s *Set) HasOpeningDisk() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.directories, func(d *directory) bool {
+		return d.guard == nil && (errors.Is(d.err, errOpenTimeout) || d.isErrFromHang)
+	})
+}
+
 // DescribeDisks returns the status of every directory.
 func (s *Set) DescribeDisks() []*protocol.DiskStatus {
 	s.mutex.Lock()

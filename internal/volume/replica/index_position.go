@@ -62,6 +62,9 @@ func (m *Manager) exchangeIndexPosition(ctx context.Context, offer *protocol.Ind
 	if len(disks) == 0 {
 		return nil, rpc.Errorf(rpc.Misdirected, "the server has no disk in service")
 	}
+	if offer.Position == nil && !m.hasReadAllIndexPositions() {
+		return nil, rpc.Errorf(rpc.Misdirected, "a disk that may have a later position is still being opened")
+	}
 	if active := m.config.Version.Get(); offer.Position != nil && active < version.Cluster5 {
 		return nil, rpc.Errorf(rpc.Misdirected, "the server has cluster version %d, expected %d", active, version.Cluster5)
 	}
@@ -72,6 +75,20 @@ func (m *Manager) exchangeIndexPosition(ctx context.Context, offer *protocol.Ind
 		}
 	}
 	return &protocol.IndexPosition{Position: stored}, nil
+}
+
+// hasReadAllIndexPositions ignores the disks that have failed. Any other may be the only one with the last position.
+func (m *Manager) hasReadAllIndexPositions() bool {
+	if m.config.Disks.HasOpeningDisk() {
+		return false
+	}
+	read := m.selectDisks(func(*Disk) bool { return true })
+	for _, opened := range m.config.Disks.ListDisks() {
+		if !slices.ContainsFunc(read, func(d *Disk) bool { return d.Disk == opened }) {
+			return false
+		}
+	}
+	return true
 }
 
 // waitForIndexPositionSync returns nil once a disk has synced m.indexPosition. It wakes one more of disks after each DiskHedgeDelay.
