@@ -13,7 +13,8 @@ A ceiling for each target in the log was rejected. Rebuilds are the likeliest wa
 **Two gaps.** A model tester of this fix showed that disks which are rotated at one mount point counted as one target, since the log had only hashes of locations. And `smalti backup` of release 0.4.0 still raised the ceiling.
 A request now also has a hash of the repository's id. A copy shares that id, so a run adds a third hash if the log has a later backup than its only target. An upgraded metadata node records a request without hashes, keeps the ceiling, and answers with an error.
 
-**Not covered.** Metadata that is restored from a copy lacks the targets that were added since. A copy of a target to which no backup has run is unknown to the cluster.
+**Not covered.** Metadata that is restored from a copy lacks the targets that were added since. A copy of a target to which no backup has run is unknown to the cluster: every node and the target are the same with and without that copy.
+Only `--raise-ceiling` for every raise would cover it, which fails the backups of each cluster with one target until an operator acts; not built. `TestBackupKeepsTheCeilingOfACopyThatHasHadNoRun` expects the failure.
 
 **Test.** `TestBackupKeepsTheCeilingOfAnotherTarget`, `TestBackupKeepsTheCeilingOfAnotherTargetAtTheSameLocation`, `TestBackupOfRelease040RaisesNoCeiling`, `TestBackupToTheOnlyTargetRaisesTheCeiling`, `TestBackupRaisesACeilingThatARebuildHasPassed`.
 

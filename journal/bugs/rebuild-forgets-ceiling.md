@@ -13,9 +13,12 @@ A rebuild also skips ids, and about the sixteenth can pass the ceiling. The clus
 Until the log has a complete backup, the metadata node now waits for the sync of two volume servers. A failure does not stop the run: the backup is saved, is not recorded as complete, and fails.
 The field needs no cluster version, since release 0.4.0 keeps an unknown field of a position, so no separate file was needed. A server keeps the highest ceiling, which a metadata node of 0.4.0 omits.
 
-**Not covered.** If only metadata nodes of release 0.4.0 have served since the first backup, the disks equal those of a cluster without one.
-A first backup of a cluster that has no file completes while every volume server is down, as before. The disks then get the ceiling when they return.
+A cluster without files was at first exempt from that wait while every volume server was down. It no longer is, since it can get files later.
 
-**Test.** `TestRebuildKeepsTheCeilingOnVolumeIDs`, `TestBackupRaisesACeilingThatARebuildHasPassed`, `TestRebuildKeepsTheCeilingAsSoonAsTheFirstBackupHasReturned`, `TestFirstBackupCompletesOnlyOnceServersHaveSyncedTheCeiling`, `TestFirstBackupCompletesWithoutOneServer`, `TestWitnessKeepsTheCeilingThatRelease040Omits`.
+**Not covered.** If only metadata nodes of release 0.4.0 have served since the first backup, or the rebuild has only disks that precede it, the disks equal those of a cluster without a backup, which may use any id.
+In a mixed cluster, a node of release 0.4.0 can record the first backup without the wait.
+If one volume server is reachable, its disks suffice, so that a backup completes in that outage. `TestRebuildFromDisksThatPrecedeTheFirstBackupKeepsTheCeiling` expects the failure.
+
+**Test.** `TestRebuildKeepsTheCeilingOnVolumeIDs`, `TestBackupRaisesACeilingThatARebuildHasPassed`, `TestRebuildKeepsTheCeilingAsSoonAsTheFirstBackupHasReturned`, `TestFirstBackupCompletesOnlyOnceServersHaveSyncedTheCeiling`, `TestFirstBackupCompletesWithoutOneServer`, `TestFirstBackupOfAClusterWithoutFilesNeedsAVolumeServer`, `TestWitnessKeepsTheCeilingThatRelease040Omits`.
 
 **Cost.** Six bytes in each position of a cluster with a backup, and two syncs of each disk in the first backup. Not measured.

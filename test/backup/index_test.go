@@ -137,6 +137,7 @@ func TestIndexIsSavedWithoutItsArchive(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, cluster.Options{HasIndex: true})
 	bucket := s.connectToS3(s)
+	requireBackup(t, s.newBackupConfig(targettest.NewMemory(nil))) // A cluster's first backup needs volume servers for its ceiling.
 	bucket.requireStatus(http.StatusOK, http.MethodPut, "/photos", nil)
 	// The metadata of these empty objects takes two pages.
 	var expected []string

@@ -18,6 +18,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // The delete of earlierID precedes the last backup that has the volume, and the delete of laterID follows it.
@@ -240,5 +241,63 @@ func TestFirstBackupCompletesWithoutOneServer(t *testing.T) {
 		c.saveFiles(1)
 		c.powerOff(servers[2])
 		c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)})
+	})
+}
+
+func TestFirstBackupOfAClusterWithoutFilesNeedsAVolumeServer(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		servers, disks := c.powerOffAll()
+		time.Sleep(10 * time.Second)
+		config := capture.Config{Target: targettest.NewMemory(nil)}
+		manifest, err := c.runBackup(config)
+		require.ErrorContains(c.t, err, "a rebuild may forget the ceiling")
+		require.EqualValues(c.t, 1, manifest.Generation, "the backup is saved")
+
+		for index, s := range servers {
+			c.startReady(s.address, disks[index]...)
+		}
+		c.requireBackup(config)
+		c.recoverAfterPowerLoss()
+		time.Sleep(5 * time.Second)
+		require.Equal(c.t, manifest.VolumeCeiling, c.describeCluster().Backup.GetVolumeCeiling())
+	})
+}
+
+const sharedVolumeIDsTitle = "A restored cluster can use volume ids of its source"
+
+// Metadata nodes of release 0.4.0 also leave disks without the ceiling.
+func TestRebuildFromDisksThatPrecedeTheFirstBackupKeepsTheCeiling(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		copies := c.copyServerDisks()
+		ceiling := c.requireBackup(capture.Config{Target: targettest.NewMemory(nil)}).VolumeCeiling
+		servers, _ := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers, copies)
+		c.recoverMetadata()
+		time.Sleep(5 * time.Second)
+		record := c.describeCluster().Backup
+		knownbug.ExpectFailure(c.t, sharedVolumeIDsTitle, `actual +: 0x0\b`, func(t require.TestingT) {
+			require.Equal(t, ceiling, record.GetVolumeCeiling())
+		})
+	})
+}
+
+func TestBackupKeepsTheCeilingOfACopyThatHasHadNoRun(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		config := capture.Config{Target: objects, Location: "first"}
+		c.requireBackup(config)
+		copied, err := repository.Open(c.t.Context(), targettest.NewMemory(objects.CopyObjects()), config.Key)
+		require.NoError(c.t, err)
+		copiedManifest, err := copied.ReadLastManifest(c.t.Context())
+		require.NoError(c.t, err)
+		c.skipToVolumeID(copiedManifest.VolumeCeiling)
+		manifest, err := c.runBackup(config)
+		require.NotNil(c.t, manifest, err)
+		record := c.describeCluster().Backup
+		knownbug.ExpectFailure(c.t, sharedVolumeIDsTitle, `actual +: 0x1ffffff\b`, func(t require.TestingT) {
+			require.Equal(t, copiedManifest.VolumeCeiling, record.VolumeCeiling)
+		})
 	})
 }

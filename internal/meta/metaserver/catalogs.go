@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -67,25 +66,16 @@ func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server
 }
 
 // persistCeiling returns once disks of two volume servers have the ceiling on volume ids, or of one if no other is reachable.
-// A cluster in which a backup copies no file needs no volume server for it.
 func (s *Server) persistCeiling(ctx context.Context) error {
 	lacksDisk := func(server *metadata.Server) bool {
 		return !slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing })
 	}
 	servers, reachable := slices.DeleteFunc(slices.Clone(s.state.Servers()), lacksDisk), slices.DeleteFunc(s.listReachableServers(), lacksDisk)
-	if len(reachable) == 0 && !slices.ContainsFunc(s.state.ListVolumes(0, math.MaxInt), s.hasBackedUpFiles) {
-		return nil
-	}
 	request := &protocol.PersistCatalogsRequest{VolumeCeiling: s.state.GetPublishedCeiling(), RequiresDisk: true}
 	if err := s.sendPersistCatalogs(ctx, request, servers, replicaset.GetSettingsQuorum(min(max(len(reachable), 1), len(servers)))); err != nil {
 		return rpc.Errorf(rpc.Unavailable, "a rebuild may forget the ceiling %d on volume ids, since %v", request.VolumeCeiling, err)
 	}
 	return nil
-}
-
-func (s *Server) hasBackedUpFiles(volume *metadata.Volume) bool {
-	status, _ := s.state.GetVolumeStatus(volume.ID)
-	return protocol.IsBackedUp(volume.Class.Collection) && status.LiveCount > 0
 }
 
 // sendPersistCatalogs returns nil once request has succeeded at requiredCount of servers.
