@@ -90,4 +90,5 @@ A model that had written none of them read every changed or removed line of the 
 | `TestCorruptNodeCompletesARestartedMajority` stops the corrupt node first | The old fault is [three failures of five](bugs/corrupt-index-node-test-race.md). Its own test requires service from four nodes, not three |
 | After a rebuild without two servers, saved files get 200 only after a waiver | [The intended answer changed](bugs/rebuild-from-replaced-servers.md) |
 | After an outage, the workload deletes an undecided id before it reads it | The [503 of a failed upload](../docs/confirmation.md#single-ids-that-wait) is open. A saved file still fails the check |
+| `make simulate-system-mutations` tries the first round of those of 4,000 seeds that start with a relevant fault, instead of three rounds of 1,000 | It measures the simulation, not the product. [The score has no margin](reintroduced-bugs.md) |
 | The tests on modeled hard disks give each server a memory limit of 16 GiB | A pass has smaller batches under a lower limit, which they no longer cover |

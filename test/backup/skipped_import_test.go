@@ -147,6 +147,16 @@ func TestExclusionTakesTheChunksOfADamagedChunkList(t *testing.T) {
 	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
 }
 
+func TestPassCopiesNoSkippedChunkOfAnExcludedFile(t *testing.T) {
+	t.Parallel()
+	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, false)
+	restored := startSite(t, cluster.Options{}, restoreFlag)
+	require.ErrorContains(t, restored.restoreFrom(source, true, &savedFile{FileInfo: client.FileInfo{ID: chunked.String()}}), chunked.String())
+	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
+	restored.runCommand(0, "import", "--source-stopped", directory)
+	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
+}
+
 func TestDeleteTakesTheChunksOfASkippedChunkList(t *testing.T) {
 	t.Parallel()
 	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, true)

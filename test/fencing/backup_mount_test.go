@@ -225,3 +225,17 @@ func TestBackupDeletesNoFileOfAnotherProgram(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupRefusesADataDirectoryWithoutTheSegmentsOfTwoRuns(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		objects := targettest.NewMemory(nil)
+		c.sealImmediately(c.saveFiles(1)[0])
+		time.Sleep(time.Minute)
+		c.requireBackup(capture.Config{Target: objects})
+		c.sealImmediately(c.saveFiles(1)[0])
+		c.requireBackup(capture.Config{Target: objects})
+		require.NotEmpty(c.t, c.hideData(objects, ".0"))
+		_, err := c.runBackup(capture.Config{Target: objects})
+		require.ErrorIs(c.t, err, repository.ErrDamaged)
+	})
+}

@@ -180,6 +180,18 @@ func TestSuccessorsWithOtherSettingsWaitForTheLeaseAfterARebuild(t *testing.T) {
 	})
 }
 
+func TestSuccessorsWaitForTheLeaseOfAnOpenVolumeAfterARebuild(t *testing.T) {
+	simulateWithLease(t, threeServers, func(c *cluster, originals []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(time.Second)
+		var copies [][]disk
+		for _, original := range originals {
+			copies = append(copies, original.copyDisks())
+		}
+		require.NotContains(c.t, c.deleteAfterRebuild(id, copies), http.StatusOK)
+	})
+}
+
 func TestSuccessorsWaitForTheLeaseAfterARebuildFromCopiesThatPrecedeIt(t *testing.T) {
 	skipWithDefaultReads(t)
 	simulateWith(t, 1, threeServers, options{editServerConfig: disableOutageReads}, func(c *cluster, _ []*server) {

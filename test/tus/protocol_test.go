@@ -101,7 +101,10 @@ func checkCollections(t *testing.T, c *cluster.Cluster, first, second gatewayCli
 	})
 	// Each metadata node notices the usage by itself, so this copy may still succeed.
 	reply := second.sendRequest(http.MethodPatch, byMetadata, bytes.NewReader(content), listPatchHeaders(0)...)
-	require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusNoContent}, reply.status, "%s", reply.body)
+	if reply.status != http.StatusNoContent {
+		require.Equal(t, http.StatusServiceUnavailable, reply.status, "%s", reply.body)
+		require.Contains(t, string(reply.body), "can be resumed once there is space")
+	}
 	reply = second.sendRequest(http.MethodHead, byMetadata, nil)
 	require.Contains(t, []int{http.StatusLocked, http.StatusOK}, reply.status)
 	c.RunCommand("admin", "collection", "set", "stories", "--quota", "1GiB")

@@ -112,8 +112,13 @@ func (x *index) applyCommand(command *schema.Command) *schema.Result {
 		predictedKeys[string(key)] = true
 	}
 	indirectTables := listIndirectTables(command)
+	indirectFenceCount := strings.Count(indirectTables, "f") // Each change of a bucket may read one.
 	for _, key := range store.readKeys {
-		if !predictedKeys[key] && !strings.Contains(indirectTables, key[:1]) {
+		if !predictedKeys[key] && key[0] == 'f' {
+			predictedKeys[key] = indirectFenceCount > 0
+			indirectFenceCount--
+		}
+		if !predictedKeys[key] && (key[0] == 'f' || !strings.Contains(indirectTables, key[:1])) {
 			x.t.Fatalf("AppendReadKeys omits key %q of %v", key, command)
 		}
 	}
