@@ -211,7 +211,7 @@ func TestReturningVolumeServerHaltsALongerLogAtItsNextWrite(t *testing.T) {
 			s.putObject(bucketID, fmt.Sprint(number))
 		}
 		setHoldersAbsent(false)
-		time.Sleep(3 * time.Second)
+		time.Sleep(2 * time.Second)
 		_, _ = s.measureWrite(s.startGateway(t), bucketID) // The other witnesses may answer first.
 		require.Contains(t, s.joinProblems(), "a volume server has seen commands")
 	})
