@@ -8,6 +8,8 @@
 
 **Fix.** A delete uses the parsers of the S3 port, which are now in `httpapi`. Any other date or `If-None-Match` gets 400, and so does a date for a file without a modification time. Reads are unchanged.
 
+**Failed attempt.** The shared parser at first removed the quotes before it looked for the wildcard, so `If-Match: "*"` deleted the file, as a model tester of the fix found. Only the S3 port accepts that form.
+
 **Tests.** `testConditionalDelete` in `test/frontdoor`.
 
 **Cost.** A client that sends a malformed condition must correct or omit it.

@@ -265,13 +265,13 @@ func testConditionalDelete(c caller) {
 	etag := f.get().Header.Get("Etag")
 	for _, condition := range [][]string{{"If-Match", `"other"`}, {"If-None-Match", etag}, {"If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT"},
 		{"If-Unmodified-Since", "Sat, 1 Jan 2000 00:00:00 -0000"}, {"If-Unmodified-Since", "2000-01-01T00:00:00Z"},
-		{"If-Match", ""}, {"If-Match", "W/" + etag}, {"If-None-Match", strings.Trim(etag, `"`)}, {"If-None-Match", `"other", W/` + etag}} {
+		{"If-Match", ""}, {"If-Match", `"*"`}, {"If-Match", "W/" + etag}, {"If-None-Match", strings.Trim(etag, `"`)}, {"If-None-Match", `"other", W/` + etag}} {
 		c.send("DELETE", f.getURL(), "", bearer(c.Token, condition...)...).expectCode(412, "precondition_failed")
 	}
 	for _, condition := range [][]string{{"If-Unmodified-Since", "yesterday"}, {"If-Unmodified-Since", ""}, {"If-None-Match", ""}, {"If-None-Match", `"other" ` + etag}} {
 		c.send("DELETE", f.getURL(), "", bearer(c.Token, condition...)...).expect(400, condition[0])
 	}
-	for _, condition := range [][]string{{"If-Unmodified-Since", "2999-01-01T00:00:00Z"}, {"If-None-Match", `"other", W/"another"`}, {"If-Match", strings.Trim(etag, `"`)}} {
+	for _, condition := range [][]string{{"If-Unmodified-Since", "2999-01-01T00:00:00Z"}, {"If-None-Match", `"other", W/"another"`}, {"If-Match", "*"}, {"If-Match", strings.Trim(etag, `"`)}} {
 		c.send("DELETE", c.save("x").getURL(), "", bearer(c.Token, condition...)...).expect(202, "")
 	}
 	f.get().expectContent(200, "x")

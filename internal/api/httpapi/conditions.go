@@ -20,10 +20,10 @@ func ParseDate(text string) (time.Time, error) {
 }
 
 // ContainsETag reports whether the values of a header match etag, which is not empty.
-// It accepts ETags without quotes, as S3 does, and ignores weakPrefix.
+// It accepts ETags without quotes, as S3 does, and ignores weakPrefix. A quoted * is an ETag, not the wildcard.
 func ContainsETag(lists []string, etag, weakPrefix string) bool {
 	for item := range strings.SplitSeq(strings.Join(lists, ","), ",") {
-		if listed := strings.Trim(strings.TrimPrefix(strings.TrimSpace(item), weakPrefix), `"`); listed == "*" || listed == strings.Trim(etag, `"`) {
+		if listed := strings.TrimPrefix(strings.TrimSpace(item), weakPrefix); listed == "*" || strings.Trim(listed, `"`) == strings.Trim(etag, `"`) {
 			return true
 		}
 	}

@@ -59,20 +59,25 @@ func checkReadConditions(header http.Header, prefix string, object objects.Objec
 		}
 	}
 	if etags := header[prefix+"If-Match"]; etags != nil {
-		if !httpapi.ContainsETag(etags, object.FormatETag(), "") {
+		if !containsETag(etags, object, "") {
 			return objects.ErrPreconditionFailed
 		}
 	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Unmodified-Since"]); isValid && order > 0 {
 		return objects.ErrPreconditionFailed
 	}
 	if etags := header[prefix+"If-None-Match"]; etags != nil {
-		if httpapi.ContainsETag(etags, object.FormatETag(), "W/") {
+		if containsETag(etags, object, "W/") {
 			return errNotModified
 		}
 	} else if order, isValid := compareModifyTime(object, header[prefix+"If-Modified-Since"]); isValid && order <= 0 {
 		return errNotModified
 	}
 	return nil
+}
+
+// containsETag also accepts a quoted * as the wildcard, like the conditions of S3 writes.
+func containsETag(lists []string, object objects.Object, weakPrefix string) bool {
+	return httpapi.ContainsETag(lists, object.FormatETag(), weakPrefix) || httpapi.ContainsETag(lists, `"*"`, weakPrefix)
 }
 
 // compareModifyTime compares the object's time with the date in a header.
