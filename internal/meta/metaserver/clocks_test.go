@@ -22,13 +22,33 @@ func TestIDsExpireByTheClocksOfAMajority(t *testing.T) {
 	})
 }
 
-func TestUncertainTimeExtendsAMaintenanceAndRefusesReadTokens(t *testing.T) {
-	c := startTestCluster(t, 3)
+// assignPrivateID returns the key of a new private collection, and a request for a token of 90 s for an id in it.
+func (c *testCluster) assignPrivateID() (string, *protocol.IssueReadTokenRequest) {
 	readKey := collection.GenerateReadKey()
 	call(c, 0, protocol.ConfigureCollection, &protocol.ConfigureCollectionRequest{Name: "private", Creates: true, IsPrivate: true, ReadKey: readKey})
 	run := call(c, 0, protocol.Assign, &protocol.AssignRequest{IdCount: 1, Collection: "private"}).Runs[0]
 	id := fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey, BatchCount: 1, MAC: run.Macs[0]}
-	request := &protocol.IssueReadTokenRequest{FileId: id.String(), LifetimeSeconds: 90}
+	return readKey, &protocol.IssueReadTokenRequest{FileId: id.String(), LifetimeSeconds: 90}
+}
+
+func TestSmallClockSpreadIssuesReadTokensFromTheLatestBound(t *testing.T) {
+	c := startTestCluster(t, 3)
+	readKey, request := c.assignPrivateID()
+	c.nodes[2].stop()
+	c.clockOffsets[0].Store(int64(5 * time.Second))
+	c.clockOffsets[1].Store(int64(25 * time.Second))
+	latest := time.Now().Add(25 * time.Second)
+
+	token := call(c, 0, protocol.IssueReadToken, request).Token // No volume server reports its clock.
+	_, err := collection.VerifyReadToken(readKey, token, latest.Add(89*time.Second))
+	require.NoError(t, err)
+	_, err = collection.VerifyReadToken(readKey, token, time.Now().Add((25+92)*time.Second))
+	require.Error(t, err)
+}
+
+func TestUncertainTimeExtendsAMaintenanceAndRefusesReadTokens(t *testing.T) {
+	c := startTestCluster(t, 3)
+	readKey, request := c.assignPrivateID()
 	c.nodes[2].stop()
 	// The last precise time is below both clocks, and so leaves the bounds 4 minutes apart.
 	c.clockOffsets[0].Store(int64(time.Minute))

@@ -12,6 +12,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
+// maxTokenClockSpread is the most by which a token outlasts its lifetime if the volume servers select no metadata clock.
+const maxTokenClockSpread = 30 * time.Second
+
 // IssueReadToken implements httpapi.Locator.
 func (s *Server) IssueReadToken(r *http.Request, id string, lifetimeSeconds uint32) (string, error) {
 	identity, err := s.environment.Auth.IdentifyToken(auth.GetToken(r), auth.ScopeAPI)
@@ -56,9 +59,9 @@ func (s *Server) serveIssueReadToken(ctx context.Context, request *protocol.Issu
 	if err != nil {
 		return nil, err
 	}
-	// An issued token cannot be changed, and either bound may give it a wrong lifetime.
-	if !now.IsPrecise() {
-		return nil, rpc.Errorf(rpc.Unavailable, "the clocks of the metadata nodes that answer differ by %v", now.Latest.Sub(now.Earliest).Round(time.Second))
+	// An issued token cannot be changed, and the latest bound may extend its lifetime by the spread.
+	if spread := now.Latest.Sub(now.Earliest); spread > maxTokenClockSpread {
+		return nil, rpc.Errorf(rpc.Unavailable, "the clocks of the metadata nodes that answer differ by %v", spread.Round(time.Second))
 	}
 	// The expiry is rounded up, so the token is valid for its whole lifetime.
 	expiresAt := now.Latest.Add(time.Duration(request.LifetimeSeconds)*time.Second + time.Second - 1)
