@@ -17,6 +17,7 @@ Once, repair recreated the index replicas, and `admin confirm-stopped` was run w
 5. From cluster version 5 on, a registration records the process's lease, and raises the cluster's maximum. A replica waits in step 2 for the longer of that maximum and its own lease, also without `outage-reads`.
    A metadata node lowers the maximum once no registered process has had so long a lease for its duration and a sixteenth, so the wait ends for a cluster that turns the setting off.
 6. The history position on every disk has that maximum, and a rebuild keeps the highest. The volumes in the catalogs have it too, but a volume that was sealed before the setting keeps 0.
+   Only each server's last position counts. At first the older slot of its history file did too, so a rebuild of an idle cluster restored a lease that had ended, as a model tester of the fix found (`TestRebuildOfAnIdleClusterRestoresNoLeaseThatHasEnded`).
 
 The recorded lease is at most an hour. Otherwise one mistyped setting would block deletes after every power loss for as long as it says, and correcting it would not help.
 

@@ -194,7 +194,9 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 			if incarnation == 0 || position.Incarnation == incarnation {
 				p.cluster.VolumeCeiling = max(p.cluster.VolumeCeiling, position.VolumeCeiling)
 			}
-			p.cluster.MaxOutageReadLease = max(p.cluster.MaxOutageReadLease, time.Duration(position.MaxOutageReadLeaseNanoseconds))
+			if !hasLaterPosition(described.Positions, position) { // The log lowers the lease only once it has expired.
+				p.cluster.MaxOutageReadLease = max(p.cluster.MaxOutageReadLease, time.Duration(position.MaxOutageReadLeaseNanoseconds))
+			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
 				p.predecessors = append(p.predecessors, position.Incarnation)
@@ -312,4 +314,11 @@ func (p *planner) addVolume(volume *MergedVolume) error {
 		}
 	}
 	return sealed.WriteTo(p.plan)
+}
+
+// hasLaterPosition reports whether one of positions follows position in the same log, as the newer slot of a disk's history file does.
+func hasLaterPosition(positions []*history.Position, position *history.Position) bool {
+	return slices.ContainsFunc(positions, func(other *history.Position) bool {
+		return other.Incarnation == position.Incarnation && other.RecoveryCount == position.RecoveryCount && other.Length > position.Length
+	})
 }
