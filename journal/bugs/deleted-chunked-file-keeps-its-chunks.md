@@ -1,16 +1,13 @@
-# The chunks of a deleted chunked file stayed readable
+# The chunks of a deleted chunked file stay readable
 
 - **Found by:** a model tester of the import's fixes, as an exclusion and two leads; a model reproduced the leads.
-- **Symptom:** The delete of an imported chunked file got 202, or `restore --skip-damaged --exclude` exited with 0, and the ids of its chunks still served the content.
-  A pass that copied a lost import volume again served such chunks anew.
-- **Cause:** The absence of the chunk list counted as proof that the chunks were deleted, although a restore may have skipped it, or a waiver dropped it.
-  A pass also removed the list of any deleted file, even after a delete that had failed at a chunk or was only recorded.
-- **Fix:** Only the tombstone of the list is that proof, and nothing else writes one. Without it the delete gets 503, and a restore exits with 1 and names the files.
-  A pass reads the manifest of each such file from SeaweedFS's volume, records the deletes of its chunks, and then removes the list from the map. It does the same for a recorded delete of a file that the map lacks.
-  It requires a tombstone or a record for the file, and omits a key on which the replicas disagree. It sends nothing to SeaweedFS.
-- **Not fixed:** Once the import is finished, no pass can run, so the delete gets 202 and the chunks stay. Only the lost list had their ids: the remaining disks are the same
-  whichever files were its chunks (`TestDeleteTakesTheChunksOfASkippedChunkListAfterTheFinish`).
-- **Test:** `TestDeleteTakesTheChunksOfASkippedChunkList` and `TestExclusionTakesTheChunksOfADamagedChunkList` in `test/backup`,
-  `TestPassDeletesTheChunksOfRecordedDeletes` and `TestCopyOfALostImportVolumeServesNoChunkOfADeletedFile` in `test/imports`.
-- **Cost:** Until the import is finished, a repeated delete of a chunked file fetches the bitmaps of its volume, and gets 503 until a pass if deletes have emptied the import volume of its list.
-  The list of an expired file, or of one that SeaweedFS has deleted and vacuumed, may stay, at 16 bytes a chunk. Not measured.
+- **Symptom:** The delete of an imported chunked file gets 202, or `restore --skip-damaged --exclude` exits with 0, and the ids of its chunks still serve the content.
+- **Cause:** The absence of the chunk list counts as proof that the chunks are deleted, although a restore may have skipped it, or a waiver dropped it. A delete that is only recorded reads no list.
+- **Failed attempt:** 88262385 accepted only the list's tombstone as that proof. Without it the delete got 503 and the restore exited with 1, until a pass had deleted the chunks that the manifest in SeaweedFS's volume names.
+  Another model tester found two regressions, so it was reverted:
+  - After `smalti rm` of a refused manifest, a pass deleted chunks that a live manifest in another volume shared, and that file could not be imported. A pass sees only some volumes, so it cannot know all owners of a chunk.
+  - Ordinary deletes empty an import volume, whose drop removes the tombstones. Repeated deletes then got 503 until the import was finished, and `restore --exclude` exited with 1 for good.
+- **Not fixed:** The map and the remaining import volumes are the same after that drop as after a waiver. A fix needs a durable record of the deleted lists, which is a new format.
+- **Test:** `TestExclusionTakesTheChunksOfADamagedChunkList` expects the failure. `TestPassKeepsTheChunkThatADeletedManifestSharesWithALiveOne` and
+  `TestDeleteAndExclusionSucceedAfterTheDropOfAChunkList` fail with the attempt. All are in `test/backup`.
+- **Cost:** None.

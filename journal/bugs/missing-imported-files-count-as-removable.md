@@ -15,7 +15,7 @@
 **A gap in that fix.** A model tester of the latest fixes rebuilt the restored cluster's metadata before the cutover, and 30 of 40 files got 404. The rebuild raises the key limit by which the scheduler recognized a restored volume.
 Now an empty import volume is kept after a rebuild too, until the import is finished (`TestEmptyImportVolumeIsKeptAfterARestoreOrARebuild`).
 
-**Still open.** No pass copies the missing files. A delete [no longer gets 202 without its chunk list](deleted-chunked-file-keeps-its-chunks.md), but the second wrong answer of the failed attempt remains,
-and a pass over the chunks' volume can precede the one that deletes them. The 404 of a skipped file is the loss that `--skip-damaged` accepts, as for any other file; a 503 would end only with its delete.
+**Still open.** No pass copies the missing files. A copy could serve the chunks of a deleted file, [which stay if its chunk list is lost](deleted-chunked-file-keeps-its-chunks.md).
+The 404 of a skipped file is the loss that `--skip-damaged` accepts, as for any other file; a 503 would end only with its delete.
 
 **Also open,** from the same tester. No disk of a restored cluster knows that an import volume was dropped, so after a rebuild it counts as lost, and passes are refused (`TestPassSucceedsAfterADropARestoreAndARebuild`).

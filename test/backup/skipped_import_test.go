@@ -2,8 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -87,28 +85,23 @@ func TestPassCopiesTheFilesOfAnImportVolumeThatWasDroppedBeforeTheCutover(t *tes
 	restored.requireNeedles(nil, needles[1:]...)
 }
 
-// backUpDamagedChunkedFile returns a backup whose segment with chunked and its chunk list is unreadable, and the source directory of the import.
-// Unless isChunkIntact is set, that segment has chunk too.
-func backUpDamagedChunkedFile(t *testing.T, isChunkIntact bool) (_ restore.Source, _ string, chunk, chunked fileid.Needle) {
+// backUpDamagedChunkedFile returns a backup whose segment with chunk, chunked and its chunk list is unreadable, and the source directory of the import.
+func backUpDamagedChunkedFile(t *testing.T) (_ restore.Source, _ string, chunk, chunked fileid.Needle) {
 	s, objects, directory, needles := startSite(t, cluster.Options{}, reservingFlag), targettest.NewMemory(nil), t.TempDir(), listNeedles(3)
 	chunk, chunked, later := needles[0], needles[1], needles[2]
 	old := oldvolume.Create(t, directory, importedVolume, oldvolume.Options{})
 	old.Put(oldvolume.File{Key: chunk.Key, Cookie: chunk.Cookie, Content: []byte("chunk")})
 	s.runCommand(0, "import", "--source-stopped", directory)
-	if isChunkIntact {
-		s.RunCommand("admin", "seal", fmt.Sprint(s.lookUpImport().Parts[0].Volume), "--immediate")
-	}
 	manifest := fmt.Appendf(nil, `{"size":5,"chunks":[{"fid":%q,"offset":0,"size":5}]}`, chunk.String())
 	old.Put(oldvolume.File{Key: chunked.Key, Cookie: chunked.Cookie, Content: manifest, IsManifest: true})
 	s.runCommand(0, "import", "--source-stopped", directory)
 	s.requireNeedles(nil, chunk, chunked)
-	parts := s.lookUpImport().Parts
-	damagedPart := parts[len(parts)-1].Volume
-	s.RunCommand("admin", "seal", fmt.Sprint(damagedPart), "--immediate")
-	old.Put(oldvolume.File{Key: later.Key, Cookie: later.Cookie, Content: []byte("later")}) // The map moves to another import volume.
+	firstPart := s.lookUpImport().Parts[0].Volume
+	s.RunCommand("admin", "seal", fmt.Sprint(firstPart), "--immediate")
+	old.Put(oldvolume.File{Key: later.Key, Cookie: later.Cookie, Content: []byte("later")}) // The map moves to a second import volume.
 	s.runCommand(0, "import", "--source-stopped", directory)
 	source := s.backUpTo(objects)
-	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(damagedPart))
+	volume, err := source.Repository.ReadVolume(t.Context(), source.Manifest.FindVolume(firstPart))
 	require.NoError(t, err)
 	failReads(objects, volume.Segments[0].Name)
 	return source, directory, chunk, chunked
@@ -116,67 +109,23 @@ func backUpDamagedChunkedFile(t *testing.T, isChunkIntact bool) (_ restore.Sourc
 
 func TestPassDoesNotServeTheChunksOfADeletedFileAgain(t *testing.T) {
 	t.Parallel()
-	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, false)
+	source, directory, chunk, chunked := backUpDamagedChunkedFile(t)
 	restored := startSite(t, cluster.Options{}, restoreFlag)
 	require.NoError(t, restored.restoreFrom(source, true))
-	require.Equal(t, http.StatusServiceUnavailable, restored.sendDelete(chunked), "the ids of the chunks are not known")
+	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
 	restored.runCommand(0, "import", "--source-stopped", directory)
 	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
-	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
-}
-
-// sendDelete returns the status of the first answer that shows the file to be deleted.
-func (s *site) sendDelete(needle fileid.Needle) (status int) {
-	cluster.WaitUntil(s.t, waitTimeout, "the delete takes effect", func() bool {
-		var body string
-		status, body = cluster.SendRequest(http.MethodDelete, s.MetadataNodes[0].URL("/"+needle.String()), nil, "")
-		return status == http.StatusAccepted || strings.Contains(body, "chunk list is missing")
-	})
-	return status
 }
 
 func TestExclusionTakesTheChunksOfADamagedChunkList(t *testing.T) {
 	t.Parallel()
-	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, true)
+	source, directory, chunk, chunked := backUpDamagedChunkedFile(t)
 	restored := startSite(t, cluster.Options{}, restoreFlag)
-	err := restored.restoreFrom(source, true, &savedFile{FileInfo: client.FileInfo{ID: chunked.String()}})
-	require.ErrorContains(t, err, "the chunks of 1 excluded files may be served")
-	require.ErrorContains(t, err, chunked.String())
-	restored.requireNeedles(client.ErrNotFound, chunked)
-	restored.runCommand(0, "import", "--source-stopped", directory)
-	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
-}
-
-func TestPassCopiesNoSkippedChunkOfAnExcludedFile(t *testing.T) {
-	t.Parallel()
-	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, false)
-	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.ErrorContains(t, restored.restoreFrom(source, true, &savedFile{FileInfo: client.FileInfo{ID: chunked.String()}}), chunked.String())
+	require.NoError(t, restored.restoreFrom(source, true, &savedFile{FileInfo: client.FileInfo{ID: chunked.String()}}))
 	restored.RunCommand("admin", "accept-loss", "--imports", "--yes")
 	restored.runCommand(0, "import", "--source-stopped", directory)
-	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
-}
-
-func TestDeleteTakesTheChunksOfASkippedChunkList(t *testing.T) {
-	t.Parallel()
-	source, directory, chunk, chunked := backUpDamagedChunkedFile(t, true)
-	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(source, true))
-	restored.requireNeedles(nil, chunk)
-	require.Equal(t, http.StatusServiceUnavailable, restored.sendDelete(chunked))
-	restored.runCommand(0, "import", "--source-stopped", directory)
-	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
-	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
-}
-
-func TestDeleteTakesTheChunksOfASkippedChunkListAfterTheFinish(t *testing.T) {
-	t.Parallel()
-	source, _, chunk, chunked := backUpDamagedChunkedFile(t, true)
-	restored := startSite(t, cluster.Options{}, restoreFlag)
-	require.NoError(t, restored.restoreFrom(source, true))
-	restored.RunCommand("admin", "finish-import", "--yes")
-	require.NoError(t, restored.store.Delete(t.Context(), chunked.String()))
+	restored.requireNeedles(client.ErrNotFound, chunked)
 	_, err := restored.store.Stat(t.Context(), chunk.String())
-	const title = "The chunks of a deleted file stay readable if its chunk list is lost"
+	const title = "The chunks of an excluded chunked file stay readable if its chunk list is damaged"
 	knownbug.ExpectFailure(t, title, "in chain but got nil", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrNotFound) })
 }

@@ -2,8 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/backup/repository"
@@ -39,19 +37,6 @@ type resolvedIDs struct {
 	needles []fileid.Needle
 	// damage has, by VolumeSummary.GetRangeID, why the files of some ids are not known.
 	damage map[uint32]error
-	// unknownChunkOwners are the chunked files whose chunk lists are damaged or absent. files omits those lists, so that a pass deletes the chunks.
-	unknownChunkOwners []fileid.Needle
-}
-
-// checkChunksKnown fails if chunks of the ids may remain.
-func (r *resolvedIDs) checkChunksKnown() error {
-	const maxListedIDCount = 20
-	if len(r.unknownChunkOwners) == 0 {
-		return nil
-	}
-	return fmt.Errorf(`the restore has finished, but the chunks of %d excluded files may be served, since the backup cannot supply their chunk lists; `+
-		`run "smalti import" for their volumes, or delete the chunks with "smalti rm"; the first of those files are %v`,
-		len(r.unknownChunkOwners), r.unknownChunkOwners[:min(len(r.unknownChunkOwners), maxListedIDCount)])
 }
 
 // recordDamage returns err unless repository.IsObjectFailure holds.
@@ -86,11 +71,6 @@ func (s Source) resolveIDs(ctx context.Context, parts importVolumes, ids []filei
 	}
 	chunks, err := s.addNeedles(ctx, resolved, parts, needles)
 	if err == nil && includesChunks {
-		for source, damage := range resolved.damage {
-			if s.Manifest.Cluster.GetImportSettings().IsReserved(source) {
-				resolved.damage[source] = fmt.Errorf(`%w; any chunks of the excluded files of volume %d stay until "smalti import" deletes them`, damage, source)
-			}
-		}
 		_, err = s.addNeedles(ctx, resolved, parts, chunks)
 	}
 	return resolved, err
@@ -160,32 +140,16 @@ func (s Source) addMappedNeedles(
 		} else if index < 0 {
 			return nil, nil, newUnissuedIDError(needle.String())
 		}
-		entry := candidates[index]
-		list, err := s.Repository.ReadPackedFile(ctx, s.Manifest, entry.ChunkList)
-		if err != nil && !errors.Is(err, repository.ErrDamaged) {
+		for _, file := range candidates[index].ListFiles() {
+			addPackedFile(resolved.files, file)
+		}
+		list, err := s.Repository.ReadPackedFile(ctx, s.Manifest, candidates[index].ChunkList)
+		if err != nil {
 			return nil, nil, err
 		}
 		chunks, isFinal[needle] = append(chunks, needlemap.DecodeChunkList(list)...), state.IsSwitched
-		if entry.ChunkList != 0 && list == nil && !s.hasTombstone(ctx, entry.ChunkList) {
-			// The record proves the delete to a pass even if the restore skips the import volume of the file.
-			resolved.unknownChunkOwners, entry.ChunkList, isFinal[needle] = append(resolved.unknownChunkOwners, needle), 0, false
-		}
-		for _, file := range entry.ListFiles() {
-			addPackedFile(resolved.files, file)
-		}
 	}
 	return chunks, isFinal, checkTruncation(state.Source, entries, isUnmapped)
-}
-
-// hasTombstone reports whether the backup shows that a packed file was deleted.
-func (s Source) hasTombstone(ctx context.Context, file uint64) bool {
-	id, key := protocol.UnpackFile(file)
-	summary := s.Manifest.FindVolume(id)
-	if summary == nil {
-		return false
-	}
-	volume, err := s.Repository.ReadVolume(ctx, summary)
-	return err == nil && volume.Tombstones.Contains(key)
 }
 
 // checkTruncation fails if a needle of isUnmapped is the id of one of entries without its last hex digits.

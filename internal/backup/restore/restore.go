@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 		return false, fmt.Errorf("find the excluded files: %w", err)
 	}
 	if cluster.RestoreId == r.Manifest.RunId && !cluster.IsRestoring {
-		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.restoreIndexAfterFinish(ctx), r.excluded.checkChunksKnown())
+		err := errors.Join(r.excludeAfterFinish(ctx), r.restoreReadKeys(ctx), r.restoreIndexAfterFinish(ctx))
 		return err == nil, err
 	}
 	if r.Manifest.MayLackDeletes() && !r.AcceptsLostDeletes {
@@ -139,11 +139,7 @@ func Run(ctx context.Context, config Config) (isFinished bool, _ error) {
 	if err := cmp.Or(err, r.failures.Join("are incomplete, and their missing files get 503; run the restore again; --skip-damaged gives up the files that no repetition can restore")); err != nil {
 		return false, err
 	}
-	if isFinished, err = r.finish(ctx, index); !isFinished {
-		return false, err
-	}
-	err = r.excluded.checkChunksKnown()
-	return err == nil, err
+	return r.finish(ctx, index)
 }
 
 // restoreIndexAfterFinish grants the named access, and finishes a load whose end a restore of the index has undone.

@@ -144,14 +144,13 @@ func (s *Session) publish(ctx context.Context, p *publication, mapVersion uint64
 	return response.GetState(), err
 }
 
-// listRecordedFiles returns the contents of all recorded deletes, to which it adds lists. Nothing serves them, but they take space.
+// listRecordedFiles returns the files of all recorded deletes, to which it adds lists. Nothing serves them, but they take space.
 func (s *Session) listRecordedFiles(lists []*protocol.ImportState) (files []uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tombstones.addRecorded(lists...)
 	for deleted := range s.tombstones.recorded {
 		if entry, _ := s.findLocked(deleted.key); entry.Cookie == deleted.cookie {
-			entry.ChunkList = 0 // It stays until the chunks are deleted.
 			files = append(files, entry.ListFiles()...)
 		}
 	}

@@ -155,8 +155,8 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 		if s.tombstones.describe(entry).State != Deleted || s.tombstones.isDeleteUnproven(entry) {
 			add(entry.File)
 			add(entry.Superseded)
+			add(entry.ChunkList)
 		}
-		add(entry.ChunkList) // Its tombstone would state that the chunks are deleted.
 	}
 	for _, part := range parts {
 		// An upload that was interrupted may have left copies without a commit.
@@ -353,9 +353,8 @@ func (s *Session) Delete(key uint64, stamp Stamp) {
 		if s.isSwitched { // Until releaseSupersededFiles, a delete through the cluster may reach only that file.
 			entry.Superseded = cmp.Or(entry.Superseded, entry.File)
 		}
-		entry.File = 0
+		entry.File, entry.ChunkList = 0, 0
 	}
-	entry.ChunkList = 0 // The source deletes the chunks too.
 	s.putLocked(entry)
 }
 

@@ -100,13 +100,11 @@ func (t *tombstones) hasFile(file uint64) bool {
 // isDeleteUnproven reports whether entry counts as deleted only because one of its parts is absent.
 // A waiver or a restore also removes a part, whose files nobody has deleted.
 func (t *tombstones) isDeleteUnproven(entry needlemap.Entry) bool {
-	return t.describe(entry).State == Deleted && !t.hasTombstone(entry.File) && !t.hasTombstone(entry.Superseded) && !t.recorded[recordedDelete{entry.Key, entry.Cookie}]
-}
-
-// hasTombstone is hasFile without the files of absent parts.
-func (t *tombstones) hasTombstone(file uint64) bool {
-	part, key := protocol.UnpackFile(file)
-	return file != 0 && t.parts[part].Contains(key)
+	hasTombstone := func(file uint64) bool {
+		part, key := protocol.UnpackFile(file)
+		return t.parts[part].Contains(key)
+	}
+	return t.describe(entry).State == Deleted && !hasTombstone(entry.File) && !hasTombstone(entry.Superseded) && !t.recorded[recordedDelete{entry.Key, entry.Cookie}]
 }
 
 func (t *tombstones) describe(entry needlemap.Entry) Entry {

@@ -66,9 +66,7 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		if f.isDisputed = f.overwritesHeld() && p.session.MayHaveExpired(f.Key, f.Cookie, f.TTL > 0 && !p.options.DropsTTL); !f.isDisputed {
-			if p.checkDeleteEvidence(f); err == nil {
-				p.addDeletedManifest(f)
-			}
+			p.checkDeleteEvidence(f)
 			return nil
 		}
 		err = fmt.Errorf("%w; the imported version has since expired or been deleted", importclient.ErrExpiringOverwrite)

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
@@ -35,14 +34,13 @@ type pass struct {
 	previousDifferences map[uint64]difference
 	prepareChange       func()
 
-	// mutex guards refusals, keyConflicts, unprovenDeletes, deletedManifests, job.result, and the votes and differences of history.
+	// mutex guards refusals, keyConflicts, unprovenDeletes, job.result, and the votes and differences of history.
 	mutex sync.Mutex
 	// refusals has the latest version of each key that could not be imported. Another replica may still supply it.
 	refusals     map[uint64]refusal
 	keyConflicts []keyConflict
-	// unprovenDeletes has the keys that a local replica has, and for which IsDeleteUnproven holds or whose chunks could not be deleted.
-	unprovenDeletes  map[uint64]Warning
-	deletedManifests map[fileid.Needle]*deletedManifest
+	// unprovenDeletes has the keys that a local replica has, and for which IsDeleteUnproven holds.
+	unprovenDeletes map[uint64]Warning
 }
 
 type refusal struct {
@@ -79,10 +77,7 @@ func (im *Importer) runPass(ctx context.Context, j *job) (outcome, error) {
 			return finished, nil
 		}
 	}
-	p := &pass{
-		Importer: im, job: j, session: session, refusals: map[uint64]refusal{}, localReplicas: map[string]replica{},
-		unprovenDeletes: map[uint64]Warning{}, deletedManifests: map[fileid.Needle]*deletedManifest{},
-	}
+	p := &pass{Importer: im, job: j, session: session, refusals: map[uint64]refusal{}, localReplicas: map[string]replica{}, unprovenDeletes: map[uint64]Warning{}}
 	if p.history, err = decodeHistory(session.Progress(), j.result.Collection); err != nil {
 		return finished, err
 	}
@@ -146,9 +141,6 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 	isFinal := p.updateFinalReplicas(replicas)
 	p.reviewConflicts()
 	result := p.chooseOutcome(replicas)
-	if result != lacksChunks {
-		p.deleteRemainingChunks(ctx)
-	}
 	// The cutover waits until no replica can have a file or a delete that the map lacks.
 	isComplete := isFinal && len(p.history.FinalReplicas) >= p.copyCount && p.conflicts.keyCount == 0
 	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch

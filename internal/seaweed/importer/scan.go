@@ -57,7 +57,7 @@ func (p *pass) listChanges(r replica) (changes []format.Entry, size int64) {
 func (p *pass) isChange(r replica, entry format.Entry) bool {
 	if entry.IsSuperseded {
 		return false
-	} else if p.session.NeedsCopy(entry.Key) || !entry.IsDeleted() && (p.session.IsDeleteUnproven(entry.Key) || p.hasRemainingChunks(entry.Key)) {
+	} else if p.session.NeedsCopy(entry.Key) || !entry.IsDeleted() && p.session.IsDeleteUnproven(entry.Key) {
 		return true
 	}
 	held := p.findHeldVersion(entry.Key)

@@ -22,8 +22,6 @@ type session interface {
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
 	IsDeleteUnproven(key uint64) bool
-	MayHaveRemainingChunks(key uint64, cookie uint32) bool
-	DeleteChunks(ctx context.Context, key uint64, cookie uint32, chunks []fileid.Needle) error
 	NeedsCopy(key uint64) bool
 	CountMissingFiles() int
 	MayHaveExpired(key uint64, cookie uint32, hasTTL bool) bool
@@ -76,9 +74,6 @@ func (*drySession) Close() error                  { return nil }
 
 func (*drySession) MayHaveExpired(uint64, uint32, bool) bool { return false }
 func (*drySession) FindExpiry(uint64) int64                  { return 0 }
-
-func (*drySession) MayHaveRemainingChunks(uint64, uint32) bool                          { return false }
-func (*drySession) DeleteChunks(context.Context, uint64, uint32, []fileid.Needle) error { return nil }
 
 func (s *drySession) Commit(_ context.Context, options importclient.CommitOptions) error {
 	s.progress = options.Progress

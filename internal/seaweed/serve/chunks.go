@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
@@ -26,7 +25,7 @@ type chunkList struct {
 func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	encoded, err := list.volume.readFile(ctx, list.file)
 	if rpc.CodeOf(err) == rpc.NotFound {
-		return s.checkChunksDeleted(ctx, list)
+		return nil // Another request has deleted them.
 	} else if err != nil {
 		return err
 	}
@@ -35,20 +34,6 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	}
 	_, err = list.volume.deleteFile(ctx, list.file)
 	return err
-}
-
-// checkChunksDeleted is for a list that gets NotFound. Only its tombstone proves that another request has deleted the chunks:
-// a restore may have skipped it, or a waiver dropped its import volume. A pass then deletes the chunks, and removes the list from the map.
-func (s *Service) checkChunksDeleted(ctx context.Context, list chunkList) error {
-	if s.metadata.GetImportSettings().GetIsFinished() {
-		return nil // No pass can supply their ids.
-	}
-	response, err := s.lookUpImport(ctx, &protocol.LookupImportRequest{Source: list.volume.state.Source, IncludesBitmaps: true, ReadsArchives: true})
-	if err != nil || response.Settings.GetIsFinished() || hasTombstone(response.Parts, list.file) {
-		return err
-	}
-	return rpc.Errorf(rpc.Unavailable, `%s its chunk list is missing, so its chunks may remain; run "smalti import" for volume %d, or finish the import`,
-		protocol.RecordedMarker, list.volume.state.Source)
 }
 
 // deleteNeedles deletes those of needles that exist, in any volumes.
