@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -85,10 +87,19 @@ func newParser(ctx context.Context) *kong.Kong {
 // flagsWithEmptyValues may be empty, because that widens no selection, and changes neither privacy nor expiry.
 var flagsWithEmptyValues = []string{"name", "content-type", "description", "absent", "unused", "keep-volumes", "restore-point", "delete-orphans"}
 
+// nodeCommands take the last value of a repeated flag, so that a service's added arguments can override its standard ones.
+// "bootstrap" gets the arguments of its node.
+var nodeCommands = []string{"dev", "metadata", "volume", "index", "gateway", "bootstrap"}
+
 func parseArguments(parser *kong.Kong, arguments []string) (*kong.Context, error) {
 	command, err := parser.Parse(arguments)
 	if err != nil {
 		return nil, err
+	}
+	if !slices.Contains(nodeCommands, strings.Fields(command.Command())[0]) {
+		if err := config.CheckRepeatedFlags(command); err != nil {
+			return nil, err
+		}
 	}
 	return command, config.CheckEmptyValues(command, flagsWithEmptyValues...)
 }
