@@ -65,6 +65,8 @@ type Config struct {
 	IsIsolated func(server uint32) bool
 	// PingPeers, unless nil, calls that procedure of the volume server at address.
 	PingPeers func(ctx context.Context, address string, peers []string) (silentPeers []string, err error)
+	// CheckIndexWitnesses, unless nil, fails if the cluster has a name index, and the servers at remainingAddresses include no quorum of its witnesses.
+	CheckIndexWitnesses func(ctx context.Context, remainingAddresses []string) error
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
 	IsAwaitedAsWitness func(server uint32) bool
 	// IsHistoryConfirmed, unless nil, is false from a restart of a majority until the log has its record.

@@ -20,7 +20,8 @@ func (c *Controller) checkStop(ctx context.Context, selector *protocol.ServerSel
 }
 
 // checkAbsence fails if, without the servers of ids, one of their volumes would have fewer than a quorum of verified copies of
-// a file or no spare shard, or no volume would take uploads, or the remaining servers of those volumes do not reach each other.
+// a file or no spare shard, or no volume would take uploads, or the remaining servers of those volumes do not reach each other,
+// or the name index would take no writes.
 func (c *Controller) checkAbsence(ctx context.Context, ids []uint32) error {
 	assessor, isSelected := c.newStopAssessor(ids), map[uint32]bool{}
 	for _, id := range ids {
@@ -51,6 +52,11 @@ func (c *Controller) checkAbsence(ctx context.Context, ids []uint32) error {
 			len(endangered), endangered[:min(len(endangered), 5)], endangered[0])
 	case !takesUploads && !c.IsOutOfSpace():
 		return rpc.Errorf(rpc.Conflict, "no writable volume would have two available replicas outside maintenance")
+	}
+	if c.config.CheckIndexWitnesses != nil {
+		if err := c.config.CheckIndexWitnesses(ctx, assessor.listRemainingAddresses()); err != nil {
+			return err
+		}
 	}
 	return c.checkLinks(ctx, links)
 }
@@ -85,6 +91,16 @@ func (c *Controller) newStopAssessor(ids []uint32) stopAssessor {
 		assessor.disks[id] = disk
 	}
 	return assessor
+}
+
+// listRemainingAddresses returns the address of a server once for each of its available disks.
+func (a stopAssessor) listRemainingAddresses() (addresses []string) {
+	for _, disk := range a.disks {
+		if disk.isAvailable {
+			addresses = append(addresses, disk.server.Location.Address)
+		}
+	}
+	return addresses
 }
 
 // isRemaining reports whether replica is available, and no running move takes it to an absent server.
