@@ -68,3 +68,23 @@ func TestDeleteAndExclusionSucceedAfterTheDropOfAChunkList(t *testing.T) {
 	restored.requireNeedles(client.ErrNotFound, chunk, chunked)
 	restored.requireNeedles(nil, kept)
 }
+
+// The map has no cookie for a key that SeaweedFS deleted before the first pass over its volume. The ids of chunks are resolved in the same way.
+func TestExclusionAcceptsAnIDThatWasDeletedBeforeItsImport(t *testing.T) {
+	t.Parallel()
+	s, directory, needles := startSite(t, cluster.Options{}, reservingFlag), t.TempDir(), listNeedles(2)
+	deleted, kept := needles[0], needles[1]
+	old := oldvolume.Create(t, directory, importedVolume, oldvolume.Options{})
+	putChunk(old, deleted)
+	putChunk(old, kept)
+	old.Delete(deleted.Key)
+	s.runCommand(0, "import", "--source-stopped", directory)
+	source, restored := s.backUpTo(targettest.NewMemory(nil)), startSite(t, cluster.Options{}, restoreFlag)
+
+	mistyped := kept
+	mistyped.Cookie++
+	require.ErrorContains(t, restored.restoreFrom(source, false, &savedFile{FileInfo: client.FileInfo{ID: mistyped.String()}}), "never issued")
+	require.NoError(t, restored.restoreFrom(source, false, &savedFile{FileInfo: client.FileInfo{ID: deleted.String()}}))
+	restored.requireNeedles(client.ErrNotFound, deleted)
+	restored.requireNeedles(nil, kept)
+}

@@ -134,7 +134,8 @@ func (s Source) addMappedNeedles(
 	for _, needle := range needles {
 		candidates := byKey[needle.Key]
 		index := slices.IndexFunc(candidates, func(entry needlemap.Entry) bool { return entry.Cookie == needle.Cookie })
-		if len(candidates) == 0 {
+		// An entry without a file refutes no cookie: a pass has none for a key that SeaweedFS had already deleted.
+		if index < 0 && !slices.ContainsFunc(candidates, func(entry needlemap.Entry) bool { return entry.File != 0 }) {
 			isUnmapped[needle] = true
 			continue
 		} else if index < 0 {
