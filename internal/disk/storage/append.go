@@ -55,7 +55,7 @@ func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload 
 	if upload.UsesReserve {
 		q.spaceClass = forReserve
 	}
-	if upload.Mode == Replace {
+	if upload.Mode == Replace || upload.Mode == Rewrite {
 		r.invalidateAfterReplacement(q)
 	}
 	r.committer.submit(q)

@@ -274,7 +274,7 @@ func (b *batch) stageStore(q *request) error {
 		return err
 	}
 	state := staged.next.state
-	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode != Confirm {
+	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode != Confirm && q.mode != Rewrite {
 		if err := b.replica.disk.upgradeFormat(); err != nil {
 			return err
 		}
@@ -297,6 +297,13 @@ func (b *batch) stageStore(q *request) error {
 	}
 	if stored.Digest != q.info.Digest || stored.Size != q.info.Size || stored.Checksum != q.info.Checksum {
 		return ErrConflict
+	}
+	if q.mode == Rewrite {
+		if err := b.replica.disk.upgradeFormat(); err != nil {
+			return err
+		}
+		*q.replaced = staged.previous
+		return b.stageFile(q, staged, q.spaceClass)
 	}
 	q.info = stored
 	return nil

@@ -2,7 +2,7 @@ package storage
 
 import "errors"
 
-// invalidateAfterReplacement makes q, which has the mode Replace, call invalidateReplacedRecord before it completes.
+// invalidateAfterReplacement makes q, which has the mode Replace or Rewrite, call invalidateReplacedRecord before it completes.
 func (r *ReplicaStore) invalidateAfterReplacement(q *request) {
 	key, done, replaced := q.header.key(), q.done, new(entry)
 	q.replaced, q.done = replaced, func(info FileInfo, err error) {
@@ -12,7 +12,7 @@ func (r *ReplicaStore) invalidateAfterReplacement(q *request) {
 		}
 		r.disk.tasks.Go(func() {
 			// The new record is durable, so a repeated request could not find the replaced one either.
-			if err := r.invalidateReplacedRecord(key, *replaced, info); err != nil {
+			if err := r.invalidateReplacedRecord(key, *replaced, info, q.mode); err != nil {
 				r.disk.options.Logger.Warn("a replaced record stays valid until the next compaction", "replica", r.id, "key", key, "error", err)
 			}
 			done(info, nil)
@@ -21,7 +21,8 @@ func (r *ReplicaStore) invalidateAfterReplacement(q *request) {
 }
 
 // invalidateReplacedRecord keeps a replay that lacks the record of current from restoring other content for key.
-func (r *ReplicaStore) invalidateReplacedRecord(key uint32, replaced entry, current FileInfo) error {
+// After Rewrite, the key may still be discarded, which invalidates only its current record.
+func (r *ReplicaStore) invalidateReplacedRecord(key uint32, replaced entry, current FileInfo, mode Mode) error {
 	rec, err := r.readFileRecord(key, replaced, 0)
 	if errors.Is(err, ErrCorrupt) {
 		return nil
@@ -30,7 +31,7 @@ func (r *ReplicaStore) invalidateReplacedRecord(key uint32, replaced entry, curr
 	}
 	previous := rec.header.getFileInfo()
 	rec.release()
-	if previous.Digest == current.Digest && previous.Checksum == current.Checksum {
+	if mode == Replace && previous.Digest == current.Digest && previous.Checksum == current.Checksum {
 		return nil
 	}
 	// A start repeats the journaled writes that follow the checkpoint.

@@ -104,6 +104,8 @@ const (
 	Replace
 	// Create is like Claim, but fails with ErrConflict whatever content the key holds.
 	Create
+	// Rewrite is like Confirm, but if the key holds the same content, the upload replaces that copy.
+	Rewrite
 )
 
 // Upload describes a file to store.

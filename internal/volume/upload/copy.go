@@ -32,7 +32,11 @@ func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte,
 	mode := upload.Mode
 	target.Replica.StartAppend(upload, content, func(stored storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
-			r.tasks.Go(func() { done(target.makeComparisonVote(sum)) })
+			r.tasks.Go(func() {
+				done(target.makeRepeatVote(sum, func(rewrite storage.Upload) (storage.FileInfo, error) {
+					return target.Replica.Store().Append(rewrite, content...)
+				}))
+			})
 			return
 		}
 		done(target.makeStoreVote(stored, err))
@@ -51,15 +55,16 @@ type localCopy struct {
 	replicator *Replicator
 	target     *Target
 	uploadID   uint64
-	// writer is nil if the key already has a copy, with which the content is only compared.
+	// writer is nil if the key already has a copy, and repeat then gets the content.
 	writer      *storage.Writer
+	repeat      streamRepeat
 	endTracking func()
 	isStored    bool
 }
 
 // openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
 func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (*localCopy, error) {
-	c := &localCopy{replicator: r, target: target, uploadID: uploadID}
+	c := &localCopy{replicator: r, target: target, uploadID: uploadID, repeat: streamRepeat{target: target}}
 	if err := target.Replica.CheckVote(target.Key); err != nil {
 		return nil, err
 	}
@@ -83,6 +88,9 @@ func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (
 
 func (c *localCopy) write(content [][]byte) (refusal vote, isWritten bool) {
 	if c.writer == nil {
+		if err := c.repeat.writeContent(content); err != nil {
+			return c.target.makeRewriteFailureVote(err), false
+		}
 		return vote{}, true
 	}
 	for _, segment := range content {
@@ -103,13 +111,15 @@ func (c *localCopy) commit(sum digest.Sum) vote {
 			c.isStored = err == nil
 			return c.target.makeStoreVote(stored, err)
 		}
+		return c.target.makeRepeatVote(sum, c.writer.Commit)
 	}
-	return c.target.makeComparisonVote(sum)
+	return c.repeat.makeVote(sum)
 }
 
 // close leaves a stored copy readable for gracePeriod, for a replica that is still catching up.
 func (c *localCopy) close() {
 	if c.writer == nil {
+		c.repeat.closeWriter()
 		return
 	}
 	closeWriter := func() {

@@ -49,7 +49,7 @@ func (t *Target) isFirstToBeRead() bool {
 func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	mode := t.Replica.GetUploadMode(t.Key)
 	if mode == storage.Claim {
-		mode = t.Replica.GetClaimMode()
+		mode = storage.Create // A copy that exists gets no vote from its header alone.
 	}
 	return storage.Upload{
 		Key: t.Key, Attributes: t.Attributes, Mode: mode,
@@ -58,8 +58,7 @@ func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	}
 }
 
-// needsComparison reports whether storing in mode found a copy that only its bytes can tell from the upload.
+// needsComparison reports whether storing in mode found a copy whose bytes must be read before the vote.
 func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
-	return mode == storage.Create && errors.Is(storeErr, storage.ErrConflict) ||
-		mode == storage.Confirm && storeErr == nil && t.Replica.DigestScheme().IsWeak()
+	return mode == storage.Create && errors.Is(storeErr, storage.ErrConflict) || mode == storage.Confirm && storeErr == nil
 }

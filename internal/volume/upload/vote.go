@@ -30,7 +30,7 @@ func (t *Target) makeVote(storeErr error) (result vote) {
 		result.kind = protocol.Vote_VOTE_CONFLICT
 	case errors.Is(storeErr, storage.ErrDeleted):
 		result.kind = protocol.Vote_VOTE_DELETED
-	case errors.Is(storeErr, storage.ErrNoSpace):
+	case errors.Is(storeErr, storage.ErrNoSpace) && t.Replica.Store().Disk().Err() == nil: // A failed disk may keep the records of a failed write.
 		result.kind = protocol.Vote_VOTE_NO_SPACE
 	case errors.Is(storeErr, storage.ErrNotFound):
 		result.kind = protocol.Vote_VOTE_CLOSED
