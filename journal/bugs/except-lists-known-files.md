@@ -36,3 +36,20 @@ They still need a comma or a slash in one of those escapes.
 **Tests.** `TestExceptFindsAFileAfterAnySeparator`, `TestExceptFindsAnEscapedFileOfABatch`, `TestLiveIDsIncludeEscapedAndJoinedOnes`.
 
 **Cost.** 9 bytes of memory for each candidate, and a binary search for each hex digit outside a plain first column. A false match keeps an orphan.
+
+## Joined rows, and ids of a batch with a suffix
+
+**Found by** a model tester of the fix above.
+
+**Symptom.** `ls --except` listed a file of a shared-signature batch whose id was in `ID_800x600.jpg` or had another separator. `restore --exclude`, `rm -` and `get -` skipped a row that `cat` had joined to the previous one.
+
+**Cause.** The digits after `_` had one reading, and only the first column was examined.
+
+**Fix.** In later columns, `ls` tries every prefix of a batch index, after any separator without hex digits. The other commands refuse a column that ends with an id directly after a word, a closing quote or a byte order mark.
+
+**Open.** A row that is joined to a number or to punctuation equals a row whose later column is another id or a path, which is allowed. An id of a batch without a separator is missed.
+`import --live-ids` still needs a comma or a slash: a false reading there can restore a deleted file of the same batch.
+
+**Tests.** `TestRowThatIsJoinedToThePreviousOneIsRefused`, `TestExceptFindsAFileOfABatchWithASuffixOrAnotherSeparator`. Expected failures: `TestRowThatIsJoinedToANumberIsNotSkipped`, `TestIDWithAnUnknownSeparatorProtectsItsFile`.
+
+**Cost.** A path such as `thumb17,...` that ends with another file's id is refused. `ID_12` in a later column also keeps `ID_1` and `ID`.

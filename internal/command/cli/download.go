@@ -56,6 +56,9 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 	err = runBatch(ctx, input.listRows, min(parallelDownloadCount, descriptors.GetBudget().TransferCount), func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
+			err = checkJoinedRow(row.text, id)
+		}
+		if err == nil {
 			err = limiter.run(func() error {
 				return outages.processFile(ctx, id, func() error { return downloadBySize(ctx, id, row.text) })
 			})

@@ -157,6 +157,9 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 	err = runBatch(ctx, listRows, parallelDeleteCount, func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
+			err = checkJoinedRow(row.text, id)
+		}
+		if err == nil {
 			err = outages.processFile(ctx, id, func() error { return store.Delete(ctx, id.String()) })
 		}
 		if err != nil || !c.JSON {

@@ -33,6 +33,8 @@ var (
 	firstColumnPattern = regexp.MustCompile(`^ *(` + quotedSyntax + `|[^\s",;|?]*?` + idSyntax + `(?:\.\w+)?) *[,;|]`)
 	// openEscapePattern matches the start of a numeric escape of a URL, JSON or a program's output, at the end of a text.
 	openEscapePattern = regexp.MustCompile(`(?:%|\\[ux]?)[[:xdigit:]]{0,3}$`)
+	// joinedRowPattern matches a column in which a file id or a URL directly follows a word, a quoted column or a byte order mark.
+	joinedRowPattern = regexp.MustCompile(`^(.*\pL\d*?|.*\x{FEFF}|` + quotedSyntax + `)(?:https?://[^/]+/)?(\d{1,9},[[:xdigit:]]{9,24}(?:_\d+)?)$`)
 	// originPattern matches the scheme and the host of a URL. The fileUrl of /submit has a host and no scheme.
 	originPattern = regexp.MustCompile(`^(?i:https?://(?:[\w.:%~-]+@)?)?(?:[\pL\d][\pL\w.-]*|\[[\w:.%]+\])(?::\d+)?/`)
 )
@@ -104,12 +106,33 @@ func parseRowID(line string) (fileid.ID, error) {
 	}
 	beforeTab, _, _ := strings.Cut(line, "\t")
 	for other := range findIDs(beforeTab) {
-		// Columns of numbers, such as a size and a time, can be spelled like an id of SeaweedFS.
-		if other.Needle() != id.Needle() && (!other.IsNeedle || id.IsNeedle && strings.ContainsAny(other.String(), "abcdef")) {
+		if isAnotherFile(other, id) {
 			return id, rpc.Errorf(rpc.InvalidArgument, "the file ids %s and %s share a line without a tab between them; expected one id on each line", id, other)
 		}
 	}
 	return id, nil
+}
+
+// isAnotherFile reports whether other, which was found in the row of id, names a second file.
+func isAnotherFile(other, id fileid.ID) bool {
+	// Columns of numbers, such as a size and a time, can be spelled like an id of SeaweedFS.
+	return other.Needle() != id.Needle() && (!other.IsNeedle || id.IsNeedle && strings.ContainsAny(other.String(), "abcdef"))
+}
+
+// checkJoinedRow serves the commands that use only the first column, which is id. It fails if a later
+// column ends with the start of another row, as after cat of a list that has no final line break.
+func checkJoinedRow(line string, id fileid.ID) error {
+	_, rest, _ := strings.Cut(line, "\t")
+	for column := range strings.SplitSeq(rest, "\t") {
+		match := joinedRowPattern.FindStringSubmatch(column)
+		if match == nil || openEscapePattern.MatchString(match[1]) || strings.HasSuffix(match[1][:len(match[1])-1], `\`) {
+			continue
+		}
+		if other, err := fileid.ParseAny(match[2]); err == nil && isAnotherFile(other, id) {
+			return rpc.Errorf(rpc.InvalidArgument, "the column %q ends with a file id that may start another row; add the missing line break, or remove the column", column)
+		}
+	}
+	return nil
 }
 
 // findIDs returns everything in text that is spelled like a file id.

@@ -26,6 +26,8 @@ var (
 	// separatorPattern matches a comma or a slash in the escapes of URLs, string literals, HTML and mail, also if they are repeated.
 	separatorPattern = regexp.MustCompile(`(?i)(?:\\|%(?:25)*5C)*(?:[,/]|%(?:25)*2[CF])|\\+(?:(?:u00|x)2[CF]|05[47])|&(?:amp;)*(?:#x0*2[CF]|#0*4[47]|comma|sol);|=2[CF]`)
 	hexRunPattern    = regexp.MustCompile(`([[:xdigit:]]{9,})(?:_(\d+))?`)
+	// batchIDPattern matches a volume id, any separator without hex digits, the digits of a native id, and what may be a batch index.
+	batchIDPattern   = regexp.MustCompile(`(\d{1,10})[^[:xdigit:]]+([[:xdigit:]]{17,24})(_\d{1,3})?`)
 	keyPrefixPattern = regexp.MustCompile(`^` + hexRunPattern.String())
 )
 
@@ -109,4 +111,23 @@ func findPossibleIDs(text string) iter.Seq[fileid.ID] {
 			}
 		}
 	}
+}
+
+// findPossibleBatchIDs returns every reading of the ids in text that have the shared signature of a batch.
+// Digits after an id may or may not be its batch index, as in ID_800x600.jpg.
+func findPossibleBatchIDs(text string) (ids []fileid.ID) {
+	if !strings.ContainsAny(text, decimalDigits) {
+		return nil
+	}
+	for _, match := range batchIDPattern.FindAllStringSubmatch(separatorPattern.ReplaceAllString(text, ","), -1) {
+		volume, digits, suffix := match[1], match[2], match[3]
+		for start := range len(volume) {
+			for length := range len(suffix) + 1 {
+				if id, err := fileid.Parse(volume[start:] + "," + digits + suffix[:length]); err == nil && id.BatchCount > 1 {
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	return ids
 }

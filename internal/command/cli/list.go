@@ -131,6 +131,12 @@ func (c *ListCommand) readLists(filter *listFilter, settings *protocol.ImportSet
 
 // searchRow adds or marks the files that findIDs may miss in a row whose first column is firstID.
 func (s *fileSet) searchRow(text string, firstID fileid.ID, settings *protocol.ImportSettings, signatures *signatureIndex) {
+	_, _, laterColumns := splitFirstColumn(text)
+	for _, id := range findPossibleBatchIDs(laterColumns) {
+		if !settings.IsReserved(id.Volume) {
+			s.add(id, settings)
+		}
+	}
 	if column, rest, _ := strings.Cut(text, "\t"); column == firstID.String() {
 		text = rest
 	}

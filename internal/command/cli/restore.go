@@ -95,6 +95,9 @@ func readIDList(path string, keepsSpellings bool) (ids []fileid.ID, spellings ma
 	input, spellings := newLineReader(file), map[fileid.Needle][]string{}
 	for row := range input.listRows {
 		id, err := input.parseWholeID(row.text)
+		if err == nil {
+			err = checkJoinedRow(row.text, id)
+		}
 		if err != nil {
 			return nil, nil, row.annotateError(err)
 		}
