@@ -84,6 +84,7 @@ func TestRebuildFromServersThatMissedTheirReplacementIsRefused(t *testing.T) {
 		c.requireRecoveryRefused(new(protocol.PlanRecoveryRequest), "--inventory")
 		c.requireRecoveryRefused(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()[2:]}, "the inventory lacks them: v1:1, v2:1.")
 		c.requireRecoveryRefused(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), AbsentServers: []string{"v3:1"}}, "--absent v3:1,v4:1,v5:1")
+		require.Regexp(c.t, "--absent v3:1,v4:1,v5:1$", c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses()}).Refusal, "no punctuation may follow the list")
 	})
 }
 

@@ -49,7 +49,7 @@ func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absen
 			"Start them, or add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line", list)
 	case replicaset.CanHideRequest(len(absent)) && len(subtractAddresses(absent, request.AbsentServers)) > 0:
 		err = fmt.Errorf("%d volume servers are absent or lack a disk, and may be the only ones with a saved file or a delete. "+
-			"Start them, or add --absent %s. Every file then gets 503 until you rebuild with them, or accept their loss", len(absent), strings.Join(absent, ","))
+			"Without them, every file gets 503 until you rebuild with them, or accept their loss. Start them, or add --absent %s", len(absent), strings.Join(absent, ","))
 	}
 	return absent, err
 }
