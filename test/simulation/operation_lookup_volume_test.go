@@ -11,7 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
-// Replica ids are never reused, so equal ones before and after the lookup mean that no move began and took effect between.
+// Replica ids are never reused, so equal ones and an equal next id before and after the lookup mean that no move began between.
 var _ = register(&operations, operation{name: "look up a volume", weight: 1, run: func(s *simulation) bool {
 	before := s.drawVolume()
 	if before == nil || s.round.severity == disaster { // A rebuild may undo a move.
@@ -20,7 +20,11 @@ var _ = register(&operations, operation{name: "look up a volume", weight: 1, run
 	a := newAnswer(lookupRequest, drawElement(s, s.metadataAddresses), nil)
 	reply := s.sendHTTP(a, http.MethodGet, fmt.Sprint("dir/lookup?volumeId=", before.Id), nil)
 	isSameReplica := func(a, b *protocol.ReplicaDetail) bool { return a.Id == b.Id && a.Address == b.Address }
-	if !s.recordAnswer(a).isSuccess() || !slices.EqualFunc(before.Replicas, s.getVolume(before.Id).GetReplicas(), isSameReplica) {
+	if !s.recordAnswer(a).isSuccess() {
+		return false
+	}
+	after := s.getVolume(before.Id)
+	if !slices.EqualFunc(before.Replicas, after.GetReplicas(), isSameReplica) || before.NextReplica != after.GetNextReplica() {
 		return false
 	}
 	var lookup struct{ Locations []struct{ URL string } }

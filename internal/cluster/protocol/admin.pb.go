@@ -1074,8 +1074,10 @@ type VolumeDetail struct {
 	IsBeingEncoded   bool                   `protobuf:"varint,71,opt,name=is_being_encoded,json=isBeingEncoded,proto3" json:"is_being_encoded,omitempty"`
 	// How many more disks can fail, whichever they are, before the content of a file is lost; -1 if some is unavailable now.
 	TolerableFailureCount int32 `protobuf:"varint,72,opt,name=tolerable_failure_count,json=tolerableFailureCount,proto3" json:"tolerable_failure_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The id of the next replica, which shows a move that began and was rolled back between two replies.
+	NextReplica   uint32 `protobuf:"varint,73,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeDetail) Reset() {
@@ -1167,6 +1169,13 @@ func (x *VolumeDetail) GetIsBeingEncoded() bool {
 func (x *VolumeDetail) GetTolerableFailureCount() int32 {
 	if x != nil {
 		return x.TolerableFailureCount
+	}
+	return 0
+}
+
+func (x *VolumeDetail) GetNextReplica() uint32 {
+	if x != nil {
+		return x.NextReplica
 	}
 	return 0
 }
@@ -2152,7 +2161,7 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\fafter_volume\x18\x03 \x01(\rR\vafterVolume\"h\n" +
 	"\x19ListVolumeDetailsResponse\x127\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1d.smalti.protocol.VolumeDetailR\avolumes\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa7\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xca\x03\n" +
 	"\fVolumeDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12(\n" +
@@ -2162,7 +2171,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\x125\n" +
 	"\x06stripe\x18F \x01(\v2\x1d.smalti.protocol.StripeDetailR\x06stripe\x12(\n" +
 	"\x10is_being_encoded\x18G \x01(\bR\x0eisBeingEncoded\x126\n" +
-	"\x17tolerable_failure_count\x18H \x01(\x05R\x15tolerableFailureCount\"\x86\x03\n" +
+	"\x17tolerable_failure_count\x18H \x01(\x05R\x15tolerableFailureCount\x12!\n" +
+	"\fnext_replica\x18I \x01(\rR\vnextReplica\"\x86\x03\n" +
 	"\rReplicaDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +

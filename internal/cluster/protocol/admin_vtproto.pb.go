@@ -955,6 +955,13 @@ func (m *VolumeDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReplica))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.TolerableFailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TolerableFailureCount))
 		i--
@@ -2244,6 +2251,9 @@ func (m *VolumeDetail) SizeVT() (n int) {
 	}
 	if m.TolerableFailureCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TolerableFailureCount))
+	}
+	if m.NextReplica != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextReplica))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5154,6 +5164,25 @@ func (m *VolumeDetail) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TolerableFailureCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextReplica", wireType)
+			}
+			m.NextReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextReplica |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9650,6 +9679,25 @@ func (m *VolumeDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TolerableFailureCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextReplica", wireType)
+			}
+			m.NextReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextReplica |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

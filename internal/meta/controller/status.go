@@ -165,7 +165,7 @@ func (c *Controller) listVolumeDetails(ctx context.Context, request *protocol.Li
 
 func (c *Controller) describeVolume(status metadata.VolumeStatus, assessor *replicaAssessor) *protocol.VolumeDetail {
 	detail := &protocol.VolumeDetail{
-		Id: status.ID, State: status.State, SizeLimitBytes: status.SizeLimitBytes,
+		Id: status.ID, State: status.State, SizeLimitBytes: status.SizeLimitBytes, NextReplica: status.NextReplica,
 		LiveFileCount: status.LiveCount, DeletedFileCount: status.CommittedCount - status.LiveCount,
 	}
 	for index, replica := range status.Replicas {
