@@ -106,8 +106,8 @@ func (r *replica) compareWithWitnesses(ctx context.Context) error {
 		}
 	}
 	if current.MayHideWrite(silentAddresses) || former.MayHideWrite(silentAddresses) {
-		return fmt.Errorf(`only the volume servers %s may know its last writes, and they do not answer; `+
-			`start them or, if they are lost, run "smalti admin drain SERVER --no-wait"; if that has no target, declare their loss (docs/loss.md)`,
+		return fmt.Errorf(`only the volume servers %s may know its last writes, and they do not answer or are still opening a disk; `+
+			`start them, and "umount --lazy" a disk that hangs; if they are lost, run "smalti admin drain SERVER --no-wait"; if that has no target, declare their loss (docs/loss.md)`,
 			strings.Join(silentAddresses, " "))
 	}
 	return nil
