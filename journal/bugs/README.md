@@ -271,6 +271,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The Go client could delete a saved file under an id that it had abandoned](abandoned-id-deleted-saved-file.md)
 - [The client did not delete an abandoned id whose read got 503](abandoned-id-waited-for-its-read.md)
 - [With an `assign` token, an abandoned private file was never deleted](abandoned-private-file-stays.md)
+- [The list of absent servers in a refusal could not be pasted](absent-list-ends-with-a-period.md)
 - [An admin command with several steps could refuse its own effect](admin-command-refused-its-own-steps.md)
 - [The index's archiver trusted a file that it had seen](archiver-trusts-seen-files.md)
 - [An assign token wrote into the index's archive](assign-token-writes-reserved-collection.md)
@@ -296,6 +297,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Concurrent DeleteObjects collapsed the name index](bulk-deletes-collapse-index.md)
 - [The uploads of a batch of commits were answered one after another](callbacks-of-a-batch-run-in-sequence.md)
 - [A caller's pool stayed collapsed after an outage](caller-pool-stays-collapsed.md)
+- [The simulation blamed a lookup for a move that was rolled back](check-blamed-a-lookup-for-a-rolled-back-move.md)
 - [A client learned the other metadata nodes 10 s late](client-learns-members-late.md)
 - [A backward correction of the clocks stopped the index's archive](clock-correction-stops-index-work.md)
 - [The check of clock steps stopped an index whose clocks were permitted](clock-guard-stops-index.md)
@@ -308,10 +310,12 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A rebuild with every disk keeps its unknown volumes](complete-rebuild-keeps-unknown-volumes.md)
 - [Concurrent repairs stored a long file several times](concurrent-repairs-fetch-one-file.md)
 - [A limited token probed another collection's private file](conditional-delete-probes-private-file.md)
+- [A corrupt collection name crashed a metadata node](corrupt-collection-name-crashes-metadata-node.md)
 - [A test of a corrupt index node failed once in about 100 runs](corrupt-index-node-test-race.md)
 - [`cors-origins` accepted values that no browser sends](cors-origin-matched-no-browser.md)
 - [One damaged object of the index stopped the whole restore](damaged-index-blocks-restore.md)
 - [`delete-unreadable --yes` deleted one file per run](delete-unreadable-deleted-one-file-per-run.md)
+- [The chunks of a deleted chunked file stay readable](deleted-chunked-file-keeps-its-chunks.md)
 - [`--deleted-since` changed the ETag of an object](deleted-since-changes-etag.md)
 - [`--deleted-since` changed expiries and versions](deleted-since-changes-files.md)
 - [`--deleted-since --ids` respelled imported ids](deleted-since-respells-imported-ids.md)
@@ -331,7 +335,9 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Some encodings failed at every attempt](encodings-that-never-end.md)
 - [An error printed the token](error-prints-token.md)
 - [`restore --exclude` accepted a truncated imported id](exclude-accepted-truncated-imported-id.md)
+- [`restore --exclude` refused an id that was deleted before its import](exclude-refused-id-deleted-before-import.md)
 - [A journal on flash kept deleted files that were reported as erased](external-journal-keeps-deleted-files.md)
+- [A disk that kept a failed write voted "no space"](failed-disk-voted-no-space.md)
 - [The id of a failed upload gets 503 after a restart of the metadata](failed-upload-keeps-503.md)
 - [Requests that must fail starved those that must succeed](failing-requests-starve-others.md)
 - [A fast clock kept deleted files in the backup](fast-clock-keeps-deleted-files-in-backup.md)
@@ -354,6 +360,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [One fault stopped the index's archive](index-archive-stops.md)
 - [The index's repair commands erased without evidence](index-erases-without-evidence.md)
 - [An index node exited at an unreadable sector, or on a full disk](index-exits-at-disk-errors.md)
+- [A halted index node advised a rebuild of the metadata](index-halt-advises-metadata-rebuild.md)
 - [An outage of the index ended a backup's hold](index-outage-ends-hold.md)
 - [An index restore left the load of a backup unfinished](index-restore-undoes-end-of-load.md)
 - [A rollback of the index by its last seconds was undetected](index-rollback-of-last-seconds.md)
@@ -368,17 +375,21 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Limits of the import and the backup that stay](limits-of-direct-requests-and-backups.md)
 - [`ls --except` missed an id that follows digits](list-misses-id-after-digits.md)
 - [A lost disk joins a rebuild after a clock step](loss-epoch-after-a-clock-step.md)
+- [An unreadable `lost+found` stopped all backups](lost-found-stops-backups.md)
 - [The files of a lost import volume could not be imported again](lost-import-volume-is-not-copied-again.md)
 - [The index had no restore point for minutes, and looked healthy](lost-index-checkpoint-goes-unnoticed.md)
 - [A lost shard with an import's map broke `ls` for the whole cluster](lost-shard-of-import-map.md)
+- [`smalti ls` exited with 5 in a healthy cluster](ls-failed-during-moves.md)
 - [A maintenance blocked `ok-to-stop` during a conversion](maintenance-blocks-ok-to-stop.md)
 - [Maintenance hid refused deletes](maintenance-hides-refused-deletes.md)
 - [A pass reported `isRemovable` although the cluster lacked files](missing-imported-files-count-as-removable.md)
+- [A native DELETE ignored a condition that it could not parse](native-delete-ignored-conditions.md)
 - [A new volume gets a replica on a fenced disk](new-volume-on-fenced-disk.md)
 - [`restore-points --newest` printed a point before a lost file](newest-restore-point-ignores-gap.md)
 - [`ok-to-stop` ignored running moves and encodings](ok-to-stop-ignores-background-work.md)
 - [`ok-to-stop` accepted the only metadata or index node that a server or gateway reached](ok-to-stop-ignores-client-links.md)
 - [`ok-to-stop` ignored cut links between the remaining nodes](ok-to-stop-ignores-cut-links.md)
+- [`ok-to-stop` accepted the stop of a witness that every S3 write needed](ok-to-stop-ignores-index-witnesses.md)
 - [`ok-to-stop` took working links to hundreds of servers for cut ones](ok-to-stop-reports-working-links.md)
 - [A host of release 0.4.0 kept the erasures of a withdrawn run](old-follower-keeps-erasures.md)
 - [With two metadata nodes down, one wrong clock changed lifetimes](one-metadata-clock-changes-lifetimes.md)
@@ -407,6 +418,8 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Redirects led to a server that was cut off from its peers](redirects-led-to-a-cut-off-server.md)
 - [A 503 advised a delete although a remaining disk had the content](refusal-hides-unproven-copy.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
+- [A repeated flag silently lost all values but the last](repeated-flag-keeps-last-value.md)
+- [A repeated upload counted a corrupt copy](repeated-upload-counted-a-corrupt-copy.md)
 - [The replicas of a file can keep different names or types](replicas-keep-different-names.md)
 - [Unused reservations made empty disks answer 507](reservations-cause-507.md)
 - [A volume server exits after a rebuild](restart-after-rebuild-exits.md)
@@ -462,6 +475,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The status was healthy while deletes waited for the outage-read-lease](status-ignores-outage-read-lease.md)
 - [The status page contradicted the command and itself](status-page-contradictions.md)
 - [Stripes that no longer fitted the racks stayed forever](stripes-outlast-their-topology.md)
+- [Requests succeeded although a part of their input was ignored](successes-without-their-result.md)
 - [Superseded servers serve deleted files](superseded-servers-serve-deleted-files.md)
 - [Two tests outrun their setup, and four fail on a starved host](tests-that-outrun-their-setup.md)
 - [A `Put` that returned `ErrTooLarge` took effect](too-large-put-takes-effect.md)
@@ -473,6 +487,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A tus upload lost the collection or the expiry of its assign](tus-lost-the-class-of-its-assign.md)
 - [A repeated tus upload succeeded with the id of a deleted file](tus-returned-a-deleted-file.md)
 - [One tus upload made a new cluster refuse the restore](tus-upload-blocks-restore.md)
+- [A tus upload that got 507 could be saved later](tus-upload-saved-after-507.md)
 - [One unavailable volume kept a backup from completing](unavailable-volume-stops-backup.md)
 - [An undecided file of the archive blocked the index](undecided-archive-file-blocks-index.md)
 - [The status did not say that skipped ids wait for a removed disk](unknown-ids-omit-removed-disks.md)
