@@ -23,6 +23,11 @@ Two of three fixed servers: the loss of two servers would stop all writes. Any t
 A dead rack stayed a witness after its repair, so the loss of a second one stopped all writes; a silent server without replicas now counts only for a restart. The advice named only a drain, which a cluster of three servers refuses.
 A server answered the comparison while the disk with its last position was still being opened; it now counts as silent until then.
 
+**Open.** Model testers found two costs of the fix on real processes. Both are expected failures in `test/fencing/index_witness_limits_test.go`, which sends an index node's calls to the volume servers and applies its quorum rules.
+
+- A server whose disk hangs at its start stays silent, even after the cluster has removed that disk. Two of them in different domains block a restart of the index until `umount --lazy` or a drain of the server. The removal alone does not show that the disk lacks the last position.
+- A volume server that starts during a metadata outage has no admitted disk, and refuses each position. S3 deletes get 503 if the other witnesses are in one domain, until the metadata returns.
+
 **No fix is possible** if no disk or process that is present has the position. These two executions leave the same bytes on every disk that is present:
 
 1. A gateway uploads the file of a PUT. Before it sends the command, the site loses power. The minority of the index nodes and one witness stay down, and another witness returns on an empty disk.

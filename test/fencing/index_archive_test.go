@@ -136,11 +136,7 @@ func TestIndexPositionIsSyncedBesideAHungDisk(t *testing.T) {
 	})
 }
 
-func (c *cluster) listIndexWitnesses() []string {
-	listed, err := protocol.ListIndexWitnesses.Call(c.t.Context(), c.peers.Client(c.metadataAddresses[0]), new(protocol.Empty))
-	require.NoError(c.t, err)
-	return replicaset.Witnesses(listed.DomainsByAddress).ListAddresses()
-}
+func (c *cluster) listIndexWitnesses() []string { return c.fetchIndexWitnesses().ListAddresses() }
 
 func TestSilentServerWitnessesTheIndexUntilAnOperatorGivesItUp(t *testing.T) {
 	simulate(t, 1, []int{1, 1, 1, 1, 1}, func(c *cluster, servers []*server) {
