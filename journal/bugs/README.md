@@ -452,6 +452,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [The salvage procedure uploaded no file of release 0.2.0](salvage-proves-no-file-of-early-releases.md)
 - [The salvage procedure published private files, and revived expired ones](salvage-publishes-private-files.md)
 - [Saving a file again was refused during an upgrade](saving-again-needs-new-metadata-nodes.md)
+- [The simulation took a live file in a shard for a deleted one](scan-misread-a-marker-in-a-shard.md)
 - [A second rebuild completed a partly restored volume](second-rebuild-completes-restored-volume.md)
 - [The simulated operator deletes files instead of declaring a loss](simulated-deletes-delay-remedies.md)
 - [The simulation renews the tus upload whose expiry it awaits](simulated-head-renews-tus-upload.md)

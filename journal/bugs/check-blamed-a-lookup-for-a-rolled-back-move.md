@@ -6,7 +6,7 @@
 
 **Cause.** The check was wrong. The lookup waited at a metadata node for several seconds. A move to that server began at 119.93 s, the lookup was answered at 122.12 s, and the move was rolled back at 122.13 s, just before the check read the details again.
 
-**Fix.** The details have the id of the next replica, and the check also requires that to be unchanged. A lookup that names the target of a move which ended before the first details still fails it.
+**Fix.** The details have the id of the next replica, and the check also requires that to be unchanged. So it skips a lookup during a move that is rolled back, as it did during one that stays.
 
 **Test.** That seed, with only this change.
 

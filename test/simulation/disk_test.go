@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/erasure/shard"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -108,6 +109,21 @@ func (d *disk) addFullCount(delta int) {
 	}
 }
 
+// readShardSerial returns the serial number of the marker at markerOffset of a shard, skipping the checksums
+// at the end of a block. It returns 0, which no content has, if the marker continues in the next shard.
+func readShardSerial(data []byte, markerOffset int) (serial uint64) {
+	offset := markerOffset + len(markerPrefix)
+	for range markerLength - len(markerPrefix) {
+		if offset%shard.BlockSize == shard.PayloadSize {
+			if offset += shard.BlockSize - shard.PayloadSize; offset+shard.BlockSize > len(data) {
+				return 0
+			}
+		}
+		serial, offset = serial<<8|uint64(data[offset]), offset+1
+	}
+	return serial
+}
+
 // storedCopy is an occurrence of a content's marker on a disk.
 type storedCopy struct {
 	server *machine
@@ -146,6 +162,9 @@ func (s *simulation) scanDisks() map[uint64][]storedCopy {
 			for _, name := range names {
 				data, _ := vfs.ReadFile(device, "/data/"+name)
 				for offset, serial := range findMarkers(data) {
+					if strings.HasSuffix(name, ".shard") {
+						serial = readShardSerial(data, offset)
+					}
 					precedingBytes := string(data[max(0, offset-maxRecordHeaderLength):offset])
 					copies[serial] = append(copies[serial], storedCopy{server, d, "/data/" + name, int64(offset), precedingBytes})
 				}
