@@ -418,6 +418,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [Redirects led to a server that was cut off from its peers](redirects-led-to-a-cut-off-server.md)
 - [A 503 advised a delete although a remaining disk had the content](refusal-hides-unproven-copy.md)
 - [An upload that got 401 was saved](refused-write-took-effect.md)
+- [A repeated upload got 507 although a replica had stored it](repeat-got-507-beside-its-stored-copy.md)
 - [A repeated flag silently lost all values but the last](repeated-flag-keeps-last-value.md)
 - [A repeated upload counted a corrupt copy](repeated-upload-counted-a-corrupt-copy.md)
 - [The replicas of a file can keep different names or types](replicas-keep-different-names.md)

@@ -30,7 +30,8 @@ func (t *Target) makeVote(storeErr error) (result vote) {
 		result.kind = protocol.Vote_VOTE_CONFLICT
 	case errors.Is(storeErr, storage.ErrDeleted):
 		result.kind = protocol.Vote_VOTE_DELETED
-	case errors.Is(storeErr, storage.ErrNoSpace) && t.Replica.Store().Disk().Err() == nil: // A failed disk may keep the records of a failed write.
+	// A failed disk may keep the records of a failed write, and a repeat gets the error of other uploads in its batch.
+	case errors.Is(storeErr, storage.ErrNoSpace) && t.Replica.Store().Disk().Err() == nil && t.Replica.Store().IsKeyFree(t.Key):
 		result.kind = protocol.Vote_VOTE_NO_SPACE
 	case errors.Is(storeErr, storage.ErrNotFound):
 		result.kind = protocol.Vote_VOTE_CLOSED

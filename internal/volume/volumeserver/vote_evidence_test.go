@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -92,5 +93,31 @@ func TestUploadGets507OnlyIfItsRecordsAreRemoved(t *testing.T) {
 			}
 			c.a.put(id, makeContent(1, smallSize)).expect(expectedStatus, "")
 		})
+	}
+}
+
+// The repeat shares a batch with other uploads, whose write fails.
+func TestRepeatOfAStoredCopyGetsNo507(t *testing.T) {
+	c := startCluster(t)
+	c.waitForHolders(c.save(makeContent(0, smallSize)), len(c.replicas))
+	id, content := c.assign(), makeContent(1, smallSize)
+	c.c.plant(id, content)
+	for _, server := range c.replicas {
+		server.disk.SetHook(func(operation vfs.Operation, name string) error {
+			if operation != vfs.OperationWrite || !strings.HasSuffix(name, ".data") {
+				return nil
+			}
+			time.Sleep(100 * time.Millisecond)
+			return syscall.ENOSPC
+		})
+	}
+	var results []<-chan error
+	for range 4 {
+		results = append(results, c.c.startPut(c.assign(), makeContent(2, smallSize)))
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.c.put(id, content).expect(http.StatusServiceUnavailable, "")
+	for _, result := range results {
+		<-result
 	}
 }
