@@ -118,6 +118,6 @@ func TestRepeatOfAStoredCopyGetsNo507(t *testing.T) {
 	}
 	c.c.put(id, content).expect(http.StatusServiceUnavailable, "")
 	for _, result := range results {
-		<-result
+		require.Error(t, <-result)
 	}
 }
