@@ -446,6 +446,7 @@ One entry for each bug, grouped by the code that its fix changed most.
 - [A header disabled the signed hash of a presigned URL](s3-header-replaced-signed-hash.md)
 - [S3 accepted conditions and digests that it did not check](s3-ignored-conditions.md)
 - [XML bodies, listings and bucket configurations escaped a gateway's memory limit](s3-memory-outside-the-limit.md)
+- [A test of `go test ./...` needed root](s3-partition-test-needed-root.md)
 - [S3 refused Terraform and older SDKs](s3-refused-ordinary-clients.md)
 - [A multipart object that was copied onto itself kept its ETag](s3-self-copy-kept-multipart-etag.md)
 - [Salvage exited with 0 although saved files were missing](salvage-exits-0-without-saved-files.md)

@@ -14,12 +14,12 @@ import (
 )
 
 // dropIncomingPackets makes the client look as it does behind a partition: it neither closes nor acknowledges.
+// The kernel discards each packet with a TTL below IP_MINTTL. Unlike a socket filter, that option needs no root.
 func dropIncomingPackets(t *testing.T, connection net.Conn) {
 	socket, err := connection.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
-	filter := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	require.NoError(t, socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter)
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, 255)
 	}))
 	require.NoError(t, err)
 }
